@@ -40,6 +40,12 @@ pub fn render_backups(locations: &[String]) -> Vec<u8> {
     json!({"locations": locations}).to_string().into_bytes()
 }
 
+/// The reply that gives each prefix with a number for its tenant, so that erasing one tenant spares another.
+pub fn render_prefixes(claims: impl Iterator<Item = (String, u64)>) -> Vec<u8> {
+    let claims = claims.map(|(prefix, tenant)| json!({"prefix": prefix, "tenant": tenant}));
+    json!({"prefixes": Vec::from_iter(claims)}).to_string().into_bytes()
+}
+
 pub(crate) fn time_or_null(time: Option<i64>) -> serde_json::Value {
     time.map(|time| format_datetime(time).to_string()).into()
 }

@@ -101,7 +101,7 @@ impl SavedClaims {
     }
 }
 
-async fn read(bucket: &Bucket) -> Result<BTreeSet<Claim>, Error> {
+pub(crate) async fn read(bucket: &Bucket) -> Result<BTreeSet<Claim>, Error> {
     Ok(list_all(bucket, PREFIXES).await?.iter().filter_map(|it| Claim::parse(&it.key)).collect())
 }
 

@@ -95,6 +95,7 @@ pub(crate) enum Endpoint {
     List,
     Status,
     Backups,
+    Prefixes,
 }
 
 impl Endpoint {
@@ -105,9 +106,12 @@ impl Endpoint {
                 ("/v2/query", "POST") => Ok(Self::QueryAcross),
                 ("/admin/status", "GET") => Ok(Self::Status),
                 ("/admin/backups", "GET") => Ok(Self::Backups),
-                ("/v1/namespaces" | "/v2/query" | "/admin/status" | "/admin/backups", _) => {
-                    Err(wrong_method())
-                }
+                ("/admin/prefixes", "GET") => Ok(Self::Prefixes),
+                (
+                    "/v1/namespaces" | "/v2/query" | "/admin/status" | "/admin/backups"
+                    | "/admin/prefixes",
+                    _,
+                ) => Err(wrong_method()),
                 // The first SDKs had this word for a namespace.
                 _ if path.contains("/vectors/") || path.ends_with("/query") => Err(no_such_call()),
                 _ => Err(Reply::refusal(StatusCode::NOT_FOUND, "no such path")),
@@ -127,7 +131,7 @@ impl Endpoint {
             Self::Namespace(_, Operation::PurgeCache) => Access::Write,
             Self::Namespace(..) | Self::QueryAcross | Self::List => Access::Read,
             Self::Status => Access::Monitor,
-            Self::Backups => Access::Admin,
+            Self::Backups | Self::Prefixes => Access::Admin,
         }
     }
 
@@ -138,6 +142,7 @@ impl Endpoint {
             Self::List => "list",
             Self::Status => "status",
             Self::Backups => "backups",
+            Self::Prefixes => "prefixes",
         }
     }
 }

@@ -53,6 +53,14 @@ pub(crate) async fn answer(
     Ok(Reply::ok(api::render_overviews(&page, &overviews)))
 }
 
+/// Says which tenants have had which prefixes to themselves.
+pub(crate) async fn claims(namespaces: &Namespaces) -> Result<Reply, Error> {
+    let context = namespaces.context();
+    let claims = context.cluster.unless_outage(crate::claims::read(&context.bucket)).await??;
+    let claims = claims.into_iter().filter(|it| it.is_exclusive);
+    Ok(Reply::ok(api::render_prefixes(claims.map(|it| (it.prefix, it.tenant.0)))))
+}
+
 /// Says where the cluster has been backed up to.
 pub(crate) async fn backups(namespaces: &Namespaces) -> Result<Reply, Error> {
     let context = namespaces.context();

@@ -15,6 +15,7 @@ use serde::Deserialize;
 
 use crate::many::Jobs;
 use crate::remote::{Connection, NOT_A_NODE, Remote, accepted, is_absence};
+use crate::scope::Scope;
 
 const POLLS: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(5));
 
@@ -69,6 +70,12 @@ struct Purge {
     dates: Dates,
 }
 
+impl Entry {
+    fn is_doomed(&self, scope: &Scope) -> bool {
+        !self.read_only && scope.other_tenant_of(&self.id).is_none()
+    }
+}
+
 impl Dates {
     /// The line that says that `name` is erased, if it is.
     fn proof(&self, name: &Name) -> Option<String> {
@@ -82,20 +89,21 @@ pub fn run(Arguments { prefix, dry_run, wait, jobs, connection }: Arguments) -> 
     connection.run(async |remote| {
         let entries = survey(&remote, &prefix).await?;
         ensure!(!entries.is_empty(), "no namespace has ever had the prefix {prefix:?}");
+        let scope = &Scope::of(&remote, prefix.clone()).await?;
         // A listing shows only heads. A write or a restore that was cut short may have left rows since a purge.
-        let doomed = entries.iter().filter(|it| !it.read_only);
+        let doomed = entries.iter().filter(|it| it.is_doomed(scope));
         if dry_run {
             let again = |it: &Entry| if it.dates.purged_at.is_some() { " again" } else { "" };
             doomed.for_each(|it| println!("would erase {}{}", it.id, again(it)));
-            return report_spared(&remote, &prefix).await;
+            return report_spared(&remote, scope).await;
         }
         let doomed = Vec::from_iter(doomed.map(|it| it.id.clone()));
         confirm(&prefix, &doomed)?;
         let wait = Duration::from_secs(wait.into());
         let job = |name, _| erase(remote.clone(), name, wait);
         let erased = jobs.run("erasing", doomed, job).await;
-        report_spared(&remote, &prefix).await.and(erased)?;
-        match &unerased(&survey(&remote, &prefix).await?)[..] {
+        report_spared(&remote, scope).await.and(erased)?;
+        match &unerased(&survey(&remote, &prefix).await?, scope)[..] {
             [] => Ok(()),
             [name, ..] => {
                 bail!("{name} was created meanwhile: stop its writers, and run this again")
@@ -108,8 +116,8 @@ async fn survey(remote: &Remote, prefix: &str) -> Result<Vec<Entry>> {
     remote.entries(prefix, "include=deleted").await.context("listing, which takes an admin key")
 }
 
-fn unerased(entries: &[Entry]) -> Vec<Name> {
-    let left = entries.iter().filter(|it| !it.read_only && it.dates.purged_at.is_none());
+fn unerased(entries: &[Entry], scope: &Scope) -> Vec<Name> {
+    let left = entries.iter().filter(|it| it.is_doomed(scope) && it.dates.purged_at.is_none());
     left.map(|it| it.id.clone()).collect()
 }
 
@@ -155,12 +163,19 @@ async fn erase(remote: Remote, name: Name, wait: Duration) -> Result<()> {
 }
 
 /// A branch may have any name, so this goes through all namespaces.
-async fn report_spared(remote: &Remote, prefix: &str) -> Result<()> {
-    let is_inside = |name: &Name| name.as_str().starts_with(prefix);
+async fn report_spared(remote: &Remote, scope: &Scope) -> Result<()> {
+    let is_inside = |name: &Name| {
+        name.as_str().starts_with(&scope.prefix) && scope.other_tenant_of(name).is_none()
+    };
     let (inside, mut outside): (Vec<Entry>, Vec<Entry>) =
         survey(remote, "").await?.into_iter().partition(|it: &Entry| is_inside(&it.id));
     for hold in inside.iter().filter(|it| it.read_only) {
         println!("spared {}: it is under a legal hold", hold.id);
+    }
+    for Entry { id, .. } in outside.iter().filter(|it| it.dates.purged_at.is_none()) {
+        if let Some(other) = scope.other_tenant_of(id) {
+            println!("spared {id}: it belongs to the tenant with the prefix {other:?}");
+        }
     }
     let (mut descendants, mut known) = (BTreeSet::new(), None);
     while known.replace(descendants.len()) != Some(descendants.len()) {

@@ -10,6 +10,7 @@ pub mod import;
 mod many;
 pub mod progress;
 mod remote;
+mod scope;
 mod source;
 pub mod status;
 

@@ -159,3 +159,22 @@ async fn erasing_reaches_a_restore_that_was_cut_short_after_a_purge() {
         async |it: &Cluster| _ = tool(it, "restore --from s3://backups/b acme-a").await.ok();
     erase_again_after("segments", "live/a/acme-a", restore).await;
 }
+
+#[tokio::test]
+async fn erasing_a_tenant_spares_another_whose_prefix_lies_within_its_own() {
+    let tenants = Tenants::start().await;
+    tenants.mint("labs --access write --prefix acme-labs-").await;
+    tenants.mint("acme --access write --prefix other-").await;
+    let file = std::fs::read_to_string(tenants.file()).unwrap();
+    std::fs::write(tenants.file(), file.replace("other-", "acme-")).unwrap();
+    let cluster = &tenants.cluster;
+    let claims = async || format!("{:?}", cluster.objects("prefixes/").await.unwrap());
+    until_true("it is noted", async || claims().await.matches("/acme-").count() == 2).await;
+    tenants.create(&["acme-1", "acme-labs-1"]).await;
+    let report = tool(cluster, "erase --prefix acme- --dry-run").await.ok().stdout;
+    assert!(report.starts_with("would erase acme-1\nspared acme-labs-1: "), "{report}");
+    for prefix in ["acme-labs-", "acme"] {
+        let ran = tool(cluster, &format!("erase --prefix {prefix} --dry-run")).await.ok();
+        assert!(ran.stdout.contains("would erase acme-labs-1"), "{ran:?}");
+    }
+}

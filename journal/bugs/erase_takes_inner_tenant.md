@@ -1,0 +1,18 @@
+# Erasing a tenant also erased one whose prefix lay within its own
+
+- **Status:** fixed
+- **Harm:** lost data
+- **Found by:** a developer, from a lead of an independent tester
+- **Test:** `erasing_a_tenant_spares_another_whose_prefix_lies_within_its_own` in `crates/freshet/tests/cluster/erasure.rs`
+
+## How it showed
+
+`freshet erase --prefix acme-` included `acme-labs-1`, which belonged to another tenant, and which no key to `acme-` could reach.
+
+## Cause
+
+The command went by names alone.
+
+## Fix
+
+It asks a node which tenants have had which prefixes, at `/admin/prefixes`. If its own prefix is a tenant's, it spares and names the others' namespaces. `freshet backups erase` still goes by names alone.
