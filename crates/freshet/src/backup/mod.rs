@@ -104,6 +104,10 @@ fn transfers(host: &Host, memory_bytes: Option<u64>) -> Transfers {
 /// The archive at a URL, or in a folder.
 fn open_archive(location: &str) -> Result<Archive> {
     ensure!(!location.is_empty(), "the place of the backups is empty: give a URL or a folder");
+    if let Some((scheme @ ("s3" | "az" | "gs"), rest)) = location.split_once(':') {
+        let path = rest.trim_start_matches('/');
+        ensure!(rest.starts_with("//"), "write {scheme}://{path}, or ./{location} for a folder");
+    }
     let store = match location.strip_prefix("file://") {
         None if location.contains("://") => {
             CloudStore::with_settings(location, store_settings(std::env::vars_os()))?

@@ -284,6 +284,11 @@ async fn a_spared_backup_does_not_stand_in_for_a_later_one_that_was_removed() {
 }
 
 #[tokio::test]
+async fn a_url_that_lacks_a_slash_is_not_taken_for_a_folder() {
+    tool(&start(1).await, "backups list --in s3:/freshet/kept").await.failed("s3://freshet/kept");
+}
+
+#[tokio::test]
 async fn a_rekey_that_matches_nothing_is_an_error() {
     let cluster = start(1).await;
     customer_keys::create(&cluster.client(0), "cases", "key-1").await;

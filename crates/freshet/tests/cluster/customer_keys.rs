@@ -422,3 +422,15 @@ async fn a_key_that_is_known_to_fail_is_not_tried_again_for_each_request() {
     let first_write = json!({"upsert_rows": [{"id": 1}], "encryption": under("key-1")});
     assert_eq!(client.write("new", &first_write).await.unwrap().status, 424);
 }
+
+#[tokio::test]
+async fn a_branch_cannot_ask_to_leave_its_sources_key() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    create(&client, "cases", "key-1").await;
+    let source = json!({"source_namespace": "cases", "dest_encryption": {"mode": "default"}});
+    let body = json!({"branch_from_namespace": source}).to_string();
+    let send =
+        async || Ok(crate::access::send(&client, "POST", "/v2/namespaces/branch", &body).await);
+    assert_eq!(settled(send).await.status, 400);
+}

@@ -232,6 +232,9 @@ async fn choose_encryption(
     if own.is_some() && chosen != own {
         refuse!("the destination is under another key: delete it first");
     }
+    if request.kind == CopyKind::Branch && chosen.is_none() && of_source.is_some() {
+        refuse!("a branch has its source's key: to go without, copy the namespace");
+    }
     tenure.check_may_encrypt(&chosen).await.map(|()| chosen)
 }
 
