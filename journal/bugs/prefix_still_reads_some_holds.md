@@ -7,7 +7,7 @@
 
 ## How it showed
 
-A query by prefix returned a deleted row from a copy of an unmarked hold, from a hold that was lifted and locked again, and from one that was deleted and undeleted in between.
+A query by prefix returned a deleted row from a copy of an unmarked hold, from a hold that was lifted and locked again, and from one that was deleted and undeleted in between. An independent tester of records found the last for any unwritten branch, and after a restore too (unwritten_branch_is_no_hold).
 
 ## Cause
 

@@ -84,10 +84,14 @@ pub(super) fn fill(
 ) {
     end_reservation(head);
     // Commit stamps go on from those of the name in this cluster, and from those of the backup.
-    let updated_at = now.max(head.stamp().max(restored.contents.updated_at).saturating_add(1));
-    let created_at = if life.is_some() { restored.contents.created_at } else { updated_at };
-    let stamps = restored.contents.created_at..=restored.contents.updated_at;
-    let properties = restored.properties.marked(stamps).storable(life.is_some());
+    let stamp = now.max(head.stamp().max(restored.contents.updated_at).saturating_add(1));
+    let marked = restored.properties.marked(restored.contents.stamps());
+    let (created_at, updated_at) = match life {
+        Some(_) => (restored.contents.created_at, stamp),
+        // Equal stamps would make a branch that was written pass for a hold.
+        None => (stamp, stamp.saturating_add(marked.held_stamp.is_none().into())),
+    };
+    let properties = marked.storable(life.is_some());
     head.fill(Filling {
         contents: Contents {
             created_at,

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use freshet_bucket::{Bucket, Swapped};
 use freshet_cluster::{Transport, read_roster};
+use freshet_format::Feature;
 use freshet_model::{Error, LifeId, Name, refuse};
 use freshet_ownership::ask_for_release;
 use freshet_storage::canary::fingerprint;
@@ -41,6 +42,8 @@ const RELEASE_LIMIT: Duration = Duration::from_secs(20);
 
 /// A sweep visits a restored namespace after this time, or sooner if its rows are to be purged sooner.
 const VISIT_AFTER: Duration = Duration::from_secs(3600);
+
+const NEEDED_FEATURES: &[Feature] = &[FORMAT_5, FORMAT_6];
 
 /// How the restoring of one namespace ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +86,7 @@ impl Restorer<'_> {
         lines: &[(Name, Line)],
         rename: impl Fn(&Name) -> Name,
     ) -> Result<Vec<Result<Restored, Error>>, Error> {
-        self.check_features().await?;
+        self.check_features(NEEDED_FEATURES).await?;
         let keys = &TriedKeys::default();
         let newest_backup = self.archive.time_at(None).await?;
         let restore = |name, image| {
@@ -99,9 +102,9 @@ impl Restorer<'_> {
         Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 
-    async fn check_features(&self) -> Result<(), Error> {
+    async fn check_features(&self, needed: &[Feature]) -> Result<(), Error> {
         let (roster, _) = read_roster(self.bucket).await.map_err(unavailable)?;
-        if let Some(feature) = [FORMAT_5, FORMAT_6].iter().find(|it| !roster.is_on(**it)) {
+        if let Some(feature) = needed.iter().find(|it| !roster.is_on(**it)) {
             refuse!("first run `freshet features --enable {}`", feature.name);
         }
         Ok(())
@@ -119,6 +122,11 @@ impl Restorer<'_> {
         // Read first, so that an image which cannot be restored leaves no trace.
         let folder = &Folder::list(&archive.bucket, from).await?;
         let mut image = archive.image(from, folder, id).await?;
+        if image.properties.is_hold(image.contents.stamps()) && image.properties.branching.is_none()
+        {
+            // Without its mark, queries by prefix would search it for ever.
+            self.check_features(&[FORMAT_7]).await?;
+        }
         let schema = Arc::make_mut(&mut image.contents.schema);
         schema.encryption = rekey(self.rekeys, &schema.encryption);
         let encrypting = &keys.encrypting(bucket, &schema.encryption).await?;

@@ -27,6 +27,8 @@ const FEATURE_LIMIT: Duration = Duration::from_secs(10);
 /// How long it waits to see whether its log is still its own.
 const LOG_CHECK_LIMIT: Duration = Duration::from_secs(2);
 
+const COPY_POLL: Duration = Duration::from_millis(200);
+
 /// No deletion that takes less is dated anew.
 pub(crate) const SLOW_DELETION: Duration = Duration::from_secs(1);
 
@@ -43,6 +45,7 @@ pub(crate) async fn prepare(tenure: &Tenure, deadline: Instant) -> Result<(), Er
 
 async fn prepare_point(tenure: &Tenure) -> Result<(), Error> {
     learn_whether_undo_is_on(&tenure.context).await?;
+    outlast_copies_in_an_upgrade(tenure).await;
     let head = tenure.saved_head().await.head;
     if period(&tenure.context, &head, true).is_none() {
         return Ok(());
@@ -54,6 +57,16 @@ async fn prepare_point(tenure: &Tenure) -> Result<(), Error> {
         overdue::before_deletion(tenure, &head).await;
     }
     Ok(())
+}
+
+/// An owner without `format-6` would collect the restore point from which an unfinished copy could begin again.
+async fn outlast_copies_in_an_upgrade(tenure: &Tenure) {
+    let Context { host, cluster, .. } = &*tenure.context;
+    while !cluster.view().roster.all_have(FORMAT_6)
+        && !tenure.saved_head().await.head.copies.is_empty()
+    {
+        host.sleep(COPY_POLL).await;
+    }
 }
 
 /// The operator may have been told that it is, while this node has yet to read the roster again.

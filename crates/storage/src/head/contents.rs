@@ -1,5 +1,6 @@
 //! The part of a head that says what has been indexed.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use freshet_model::{LifeId, Schema};
@@ -27,6 +28,11 @@ impl Contents {
     pub fn created(schema: Arc<Schema>, stamp: i64) -> Self {
         let (created_at, updated_at) = (stamp, stamp);
         Self { schema, segments: Vec::new(), created_at, updated_at, given_life: None }
+    }
+
+    /// From that of the creation to that of the last change.
+    pub fn stamps(&self) -> RangeInclusive<i64> {
+        self.created_at..=self.updated_at
     }
 
     /// The life that they belong to.

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use freshet_backup::{Archive, Line, Options, Restorer, Transfers};
 use freshet_bucket::{Bucket, MemoryStore};
+use freshet_cluster::{ROSTER_KEY, read_roster};
+use freshet_format::envelope;
 use freshet_governor::Governor;
-use freshet_model::Name;
+use freshet_model::{Error, Name};
 use freshet_storage::head::SavedHead;
 use freshet_storage::log::seal;
 use freshet_storage::position::Epoch;
@@ -139,4 +141,26 @@ fn the_receipts_of_an_unloaded_log_are_whole_though_an_entry_has_only_its_spare_
         let read = read_unloaded_receipts((host, memory), bucket, name, &head).await.unwrap();
         assert!(read.unread_entry.is_none());
     });
+}
+
+#[test]
+fn a_hold_that_only_its_mark_shows_is_not_restored_where_that_would_be_lost() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let hold = serde_json::json!({"copy_from_namespace": NAME, "read_only": true});
+            client.manage("POST", "/v2/namespaces/held".into(), hold).await;
+            let (world, (archive, lines)) = (&client.fleet.world, back_up(client, 0).await);
+            let bucket = &Bucket::new(archive.host.clone(), Arc::new(MemoryStore::new()));
+            let mut roster = read_roster(&world.bucket(0, &archive.host)).await.unwrap().0;
+            roster.features.retain(|it| it != features::FORMAT_7.name);
+            bucket.put(ROSTER_KEY, envelope::encode(&roster)).await.unwrap();
+            let (archive, transport) = (&archive, &*world.transport(0));
+            let transfers = &Transfers::new(archive.host.clone(), 4 << 20);
+            let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &[] };
+            let restored = restorer.restore(1, &lines, Name::clone).await.unwrap();
+            assert!(matches!(restored[..], [Err(Error::Invalid(_)), Ok(_)]), "{restored:?}");
+        },
+    );
 }

@@ -112,20 +112,41 @@ fn no_segment_that_lands_late_brings_a_row_back_into_the_bucket_after_its_purge(
         |_| {},
         async |client| {
             let storage = &client.fleet.world.storage;
-            let fold = client.fleet.world.hold_uploads(INDEXER);
-            succeed(client, 0, upsert(client, 0..20, 0)).await;
-            storage.set_weather(Weather { late_landing: 0.5, ..Weather::fair(20..=40) });
-            drop(fold);
-            client.await_index(NAME).await;
+            succeed(client, 0, upsert(client, 0..5, 0)).await;
+            storage.set_weather(Weather { late_landing: 0.4, ..Weather::fair(20..=40) });
+            for _ in 0..4 {
+                client.try_once(0, NAME, upsert(client, [7, BALLAST_ID], 0), CALM_PATIENCE).await;
+            }
+            let holding = || with_mark(client, "namespaces/tenant/segments/", b"/0007");
+            client.fleet.world.wait_for(HOUR, || !holding().is_empty()).await.unwrap();
             storage.set_weather(Weather::fair(20..=40));
             succeed(client, 0, remove(7)).await;
             succeed(client, 0, Operation::Purge).await;
             await_purge(client, NAME).await;
             for _ in 0..40 {
-                let holding = with_mark(client, "namespaces/tenant/segments/", b"/0007");
-                assert_eq!(holding, [""; 0], "known bug purge_done_before_late_put");
+                assert_eq!(holding(), [""; 0], "known bug purge_done_before_late_put");
                 sleep(ms(500)).await;
             }
         },
     );
+}
+
+#[test]
+fn a_hold_that_is_erased_with_its_source_while_it_copies_is_not_called_damaged() {
+    let counters = freshet_simulation::Counters::default();
+    let _counting = metrics::set_default_local_recorder(&counters);
+    tell(without_undo, async |client| {
+        let fleet = &client.fleet;
+        client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+        client.await_index(NAME).await;
+        let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_segments(it)));
+        hold(client).await;
+        change(client, "held", &[Operation::SetReadOnly(false), Operation::Delete]).await;
+        client.perform(NAME, Operation::Delete).await;
+        let is_gone = || with_mark(client, "namespaces/tenant/", b"").is_empty();
+        fleet.world.wait_for(MINUTE, is_gone).await.unwrap();
+        drop(stalls);
+        sleep(MINUTE).await;
+    });
+    assert!(!counters.tally().contains_key("freshet_damaged_namespaces_total"));
 }

@@ -149,3 +149,56 @@ fn a_lifted_hold_is_one_again_when_it_is_locked_unless_it_was_written() {
         );
     }
 }
+
+#[test]
+fn a_restore_before_format_7_neither_makes_nor_unmakes_a_hold() {
+    for is_written in [false, true] {
+        tell(without_format_7, async |client| {
+            // It is empty, so the record of operations stays true.
+            for change in [upsert(client, [1], 0), remove(1)] {
+                client.insist(client.unique(), "template", &change).await;
+            }
+            let branch = json!({"branch_from_namespace": "template"});
+            client.manage("POST", format!("/v2/namespaces/{NAME}"), branch).await;
+            client.insist(client.unique(), "template", &Operation::Delete).await;
+            if is_written {
+                create(client).await;
+            }
+            super::backups::back_up_and_restore(client, 0).await;
+            client.insist(client.unique(), "restored", &Operation::SetReadOnly(true)).await;
+            let query = json!({"prefix": "restored", "top_k": 1});
+            let status = client.status_of(0, "POST", "/v2/query".into(), query).await;
+            assert_eq!(status, if is_written { 200 } else { 404 });
+            create(client).await;
+        });
+    }
+}
+
+fn without_format_7(plan: &mut Plan) {
+    let place = features::ALL.iter().position(|it| *it == features::FORMAT_7);
+    plan.features = &features::ALL[..place.unwrap()];
+}
+
+#[test]
+fn the_source_of_an_unfinished_copy_is_not_deleted_while_a_node_would_forget_its_past() {
+    tell(without_mirrors, async |client| {
+        let fleet = &client.fleet;
+        client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+        client.await_index(NAME).await;
+        let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_segments(it)));
+        let copy = client.manage(
+            "POST",
+            "/v2/namespaces/copy".into(),
+            json!({"copy_from_namespace": NAME}),
+        );
+        let delete = async {
+            sleep(ms(2_000)).await;
+            client.perform(NAME, Operation::Delete).await
+        };
+        tokio::join!(copy, delete, async {
+            sleep(ms(6_000)).await;
+            assert!(matches!(client.perform(NAME, READ).await, Answer::Rows(_)), "it is deleted");
+            drop(stalls);
+        });
+    });
+}

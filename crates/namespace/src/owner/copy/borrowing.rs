@@ -82,8 +82,9 @@ impl Borrower {
         while let Ok(segments) = replica.documents().map(|it| it.borrowed_segments()) {
             if segments.is_empty() {
                 let _ = updates.changed().await;
-            } else if let Err(error) = Box::pin(self.copy_some(segments)).await {
-                if matches!(error, Error::Damaged(_)) {
+            } else if let Err(error) = Box::pin(self.copy_some(segments.clone())).await {
+                // The lender may rightly have collected one that we no longer name.
+                if replica.documents().is_ok_and(|it| it.borrowed_segments() == segments) {
                     report_damage(name, &error);
                 }
                 context.host.sleep(RETRY_PAUSE).await;
