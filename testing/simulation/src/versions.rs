@@ -60,6 +60,8 @@ fn decode(bytes: &[u8], id: u64, mark_place: usize) -> Option<Version> {
     let (mut last_attribute, mut numbers, mut has_mark) = (None, Vec::new(), false);
     while let Ok(((attribute, false, value), after)) = take_from_bytes::<(u16, bool, &[u8])>(rest)
         && Some(attribute) > last_attribute
+        // Every value has a tag. The length of the next block can pass for a cell that has none.
+        && !value.is_empty()
     {
         let number = match value.split_first() {
             Some((&INT, digits)) => take_from_bytes::<i64>(digits).ok().map(|it| it.0 as u64),
