@@ -164,3 +164,18 @@ fn a_hold_that_only_its_mark_shows_is_not_restored_where_that_would_be_lost() {
         },
     );
 }
+
+#[test]
+fn a_backup_is_dated_by_the_clusters_store_whatever_its_own_clock_says() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let machine = client.fleet.computer(0).unwrap();
+            let now = machine.host().wall_time();
+            machine.set_wall_error(86_400_000);
+            let catalog = back_up(client, 0).await.0.catalog_at(None).await.unwrap();
+            assert!([catalog.began, catalog.time].iter().all(|it| it.abs_diff(now) < 60_000));
+        },
+    );
+}
