@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use freshet_model::{Answer, Output, Query, ScalarType, Vector};
+use freshet_model::{
+    Answer, Field, Filter, Id, Output, Query, Ranking, Scalar, ScalarType, Vector,
+};
 use freshet_search::{
     Counting, Delta, Merged, PartSearch, Partial, Proximity, Seat, Shortlist, Snapshot, Statistics,
 };
@@ -175,12 +177,43 @@ fn pages_of_an_approximate_search_fit_together_whatever_bound_each_had() {
 
 /// Whether the parts share a bound depends on what their holders have cached.
 #[test]
-#[should_panic(expected = "known bug spread_pages_follow_the_cache")]
 fn a_page_is_the_same_with_a_bound_or_without_however_the_segments_are_divided() {
+    for (pages, whole) in pages_by_division(|_| {}) {
+        assert_eq!(pages, [(); 3].map(|()| whole.clone()));
+    }
+}
+
+/// Some divisions leave a holder so few matches that a whole namespace would measure them all.
+#[test]
+fn a_page_of_few_matches_is_the_same_however_the_segments_are_divided() {
+    let ids = Vec::from_iter((0..16_000).step_by(70).map(Scalar::Uint));
+    let filter = |query: &mut Query| query.filter = Some(Filter::In(Field::Id, ids.clone()));
+    for ([bounded, unbounded, halved], _) in pages_by_division(filter) {
+        assert_eq!([&unbounded, &halved], [&bounded; 2]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug offset_pages_shift")]
+fn a_page_with_a_limit_for_each_group_is_the_same_however_the_segments_are_divided() {
+    let group = |query: &mut Query| {
+        let Output::Rows { ranking, .. } = &mut query.output else { unreachable!() };
+        let inner = Box::new(ranking.clone());
+        *ranking = Ranking::PerGroup { ranking: inner, fields: vec![Field::Id], limit: 1 };
+    };
+    for ([_, quartered, halved], _) in pages_by_division(group) {
+        assert_eq!(quartered, halved, "known bug offset_pages_shift");
+    }
+}
+
+/// For many queries, the page of four holders with a bound, of four without and of two, and that of one node.
+fn pages_by_division(change: impl Fn(&mut Query)) -> Vec<([Vec<Id>; 3], Vec<Id>)> {
+    let mut pages = Vec::new();
     let (table, vectors) = table_of_noise(300);
     let schema = table.snapshot.schema();
     for (vector, offset) in vectors.iter().flat_map(|it| [0, 10, 20].map(|offset| (it, offset))) {
-        let query = &nearest(vector, false, None, offset, 10);
+        let query = &mut nearest(vector, false, None, offset, 10);
+        change(query);
         let page = |holders: u128, shares_bound: bool| {
             let (_, parts) = table.snapshot.divide(|info| Some(info.contents.0 % holders));
             let (mut all, mut bound) = (Partial::default(), None);
@@ -195,11 +228,32 @@ fn a_page_is_the_same_with_a_bound_or_without_however_the_segments_are_divided()
             let Merged::Hits(hits) = all.finish(query, schema).unwrap() else { panic!("no hits") };
             Vec::from_iter(hits.into_iter().map(|hit| hit.id))
         };
-        let bounded = page(4, true);
-        assert_eq!(
-            [&page(4, false), &page(2, false)],
-            [&bounded; 2],
-            "known bug spread_pages_follow_the_cache"
-        );
+        let whole =
+            Vec::from_iter(table.query(query).into_rows().into_iter().map(|it| it.document.id));
+        pages.push(([page(4, true), page(4, false), page(2, false)], whole));
+    }
+    pages
+}
+
+#[test]
+#[should_panic(expected = "known bug offset_pages_shift")]
+fn a_page_is_the_same_once_its_rows_are_indexed() {
+    let (table, vectors) = table_of_noise(300);
+    for (vector, limit) in vectors.iter().flat_map(|it| [10, 20, 30].map(|limit| (it, limit))) {
+        // Rows that are not yet indexed are searched exactly.
+        let page = |exact| table.query(&nearest(vector, exact, None, 0, limit));
+        assert!(page(false) == page(true), "known bug offset_pages_shift");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug cursor_skips_row")]
+fn a_row_that_one_page_misses_follows_its_cursor() {
+    let (table, vectors) = table_of_noise(300);
+    for (vector, limit) in vectors.iter().flat_map(|it| [10, 20, 30].map(|limit| (it, limit))) {
+        let page = |exact, after| table.query(&nearest(vector, exact, after, 0, limit)).into_rows();
+        let first = page(false, None);
+        let both = [page(false, first.last()), first.clone()].concat();
+        assert!(page(true, None).iter().all(|it| both.contains(it)), "known bug cursor_skips_row");
     }
 }
