@@ -63,7 +63,7 @@ pub use kernels::{prefetch, prefetch_shared};
 pub use lookups::prefetch_lookups;
 pub use mapping::invert;
 pub use nearest::Nearest;
-pub use neighbor::{Neighbor, Part};
+pub use neighbor::{Fallback, Neighbor, Part};
 pub use parts::{Chunks, Parts};
 pub use points::limit_build_threads;
 pub use regions::{WeightedPoint, divide};

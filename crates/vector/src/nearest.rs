@@ -35,6 +35,8 @@ enum Stage {
 pub struct Nearest {
     best: TopK,
     exact: bool,
+    /// If set, a segment with so few candidates is scanned exactly.
+    most_scanned: Option<u32>,
     is_approximate: bool,
     stage: Stage,
     /// Those of each segment.
@@ -49,6 +51,7 @@ impl Nearest {
         Self {
             best: TopK::new(attribute.metric, query, count.max(1)),
             exact: exact || clamped,
+            most_scanned: None,
             is_approximate: false,
             words: Vec::new(),
             stage: if count == 0 {
@@ -71,6 +74,17 @@ impl Nearest {
     /// Call it before the search begins. The two answers must be merged by [standing](Neighbor::standing).
     pub fn keep_within(&mut self, bound: Bound) {
         self.best.keep_within(bound);
+    }
+
+    /// Has it return one more row for each that has a [fallback](Neighbor::fallback).
+    pub fn keep_reserves(&mut self) {
+        self.best.keeps_reserves = true;
+    }
+
+    /// A search of few candidates in all makes more effort. This decides that for each segment instead,
+    /// so that a row's standing does not depend on which others are searched with its own.
+    pub fn scan_segments_of_up_to(&mut self, candidates: u32) {
+        self.most_scanned = Some(candidates);
     }
 
     /// That bound, once it has run.
@@ -100,6 +114,7 @@ impl Nearest {
         Self {
             best: self.best.fork(),
             exact: self.exact,
+            most_scanned: self.most_scanned,
             is_approximate: false,
             stage,
             words: Vec::new(),
@@ -215,16 +230,23 @@ impl Nearest {
 
     /// The part of [`Self::run`] that may wait for blocks.
     pub fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
-        let Self { best, stage, exact, is_approximate, words } = self;
+        let Self { best, stage, exact, most_scanned, is_approximate, words } = self;
         parts.segments.iter().for_each(|&(index, _)| prefetch(index));
         if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
             return Err(Damaged::new("segment differs from the schema in its dimensions").into());
         }
         let cursor = best.start.map(|start| (best.query.clone(), start));
-        let is_exact = |Index { directory, .. }: &Index| {
+        let is_exact = |Index { directory, .. }: &Index, rows: &dyn Candidates| {
+            let has_few = |most| {
+                rows.estimate() <= most
+                    || probe::is_small(directory.rows(), rows.estimate() as usize)
+            };
             let would_skip_rows =
                 |(query, start): &(Vector, f64)| !directory.frame.keeps_distances(&query.0, *start);
-            *exact || directory.is_better_scanned() || cursor.as_ref().is_some_and(would_skip_rows)
+            *exact
+                || most_scanned.is_some_and(has_few)
+                || directory.is_better_scanned()
+                || cursor.as_ref().is_some_and(would_skip_rows)
         };
         loop {
             *stage = match stage {
@@ -237,7 +259,7 @@ impl Nearest {
                     words.resize_with(parts.segments.len(), Words::new);
                     let segments = (0..).zip(parts.segments);
                     let targets: Vec<_> = segments
-                        .filter(|(_, (index, rows))| !is_exact(index) && rows.estimate() > 0)
+                        .filter(|(_, (index, rows))| !is_exact(index, *rows) && rows.estimate() > 0)
                         .map(|(segment, &(index, candidates))| {
                             let candidates = match reordered.get(segment as usize) {
                                 Some(Some(positions)) => positions,

@@ -1,5 +1,7 @@
 //! What a search returns.
 
+use serde::{Deserialize, Serialize};
+
 /// A place in [`Parts`](crate::Parts).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
@@ -22,6 +24,16 @@ pub struct Neighbor {
     /// The distance by which it is chosen: the true one, or a greater one if its code erred by more
     /// than the search allows for. It is the same at every depth of search, so pages are cut by it.
     pub standing: f64,
+    /// Set if it owes that standing to the first row of its search.
+    pub fallback: Option<Fallback>,
+}
+
+/// The standing that a row has if another search for the same answer finds a nearer first row.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fallback {
+    /// It applies if the first row is nearer than this.
+    pub(crate) floor_beside_first: f64,
+    pub(crate) standing: f64,
 }
 
 impl Neighbor {

@@ -212,8 +212,13 @@ impl Progress {
 
 /// Whether the shortlist is sure to include the nearest rows.
 pub fn is_exact(targets: &[Target<'_>]) -> bool {
-    estimated_matches(targets) <= FEW_CANDIDATES
-        && targets.iter().all(|target| target.index.directory.rows() <= SMALL_SEGMENT_ROWS)
+    let rows = targets.iter().map(|target| target.index.directory.rows());
+    is_small(rows.max().unwrap_or(0), estimated_matches(targets))
+}
+
+/// The same, for so many `candidates` in segments of up to so many `rows`.
+pub fn is_small(rows: u32, candidates: usize) -> bool {
+    candidates <= FEW_CANDIDATES && rows <= SMALL_SEGMENT_ROWS
 }
 
 fn deviations(targets: &[Target<'_>]) -> f32 {

@@ -11,7 +11,8 @@
 //! it does not matter which further rows are measured, nor in what order.
 //!
 //! For nearly every row the standing is the distance. A row that the answer's first row
-//! [admits](crate::shortlist) gets no floor from its code.
+//! [admits](crate::shortlist) gets no floor from its code. A search of only some segments cannot know the
+//! first row of all, so it gives such a row a [`Fallback`](crate::Fallback) for the merger to apply.
 //!
 //! The [sieve](crate::sieve) gives a floor too. No floor depends on what is in memory.
 

@@ -19,7 +19,7 @@ use crate::kernels::{floats, prefetch};
 use crate::recycled::Recycled;
 use crate::sieve_floors::SieveFloors;
 use crate::standing::Floors;
-use crate::{Neighbor, Part};
+use crate::{Fallback, Neighbor, Part};
 
 /// Covers the rounding of a distance to `f32`, and of a cosine vector to unit length.
 const ROUNDING: f64 = 1e-6;
@@ -38,6 +38,8 @@ pub struct TopK {
     pub start: Option<f64>,
     /// Those of the segments whose rows may be sifted, by number.
     pub sieves: Vec<(u32, SieveFloors)>,
+    /// Whether the answer has one more row for each that has a [`Fallback`], to take its place.
+    pub keeps_reserves: bool,
     metric: Metric,
     /// The bits of the least `count` standings, which order as the standings do. They take every row
     /// to have its usual floor, so they can only be too high.
@@ -63,6 +65,19 @@ pub struct Bound {
     nearest: f64,
 }
 
+impl Bound {
+    /// What holds for an answer that has the rows of both searches to choose from.
+    #[must_use]
+    pub fn least(self, other: Self) -> Self {
+        Self { limit: self.limit.min(other.limit), nearest: self.nearest.min(other.nearest) }
+    }
+
+    /// The standing of a row in such an answer, if its `fallback` applies.
+    pub fn demotes(self, fallback: Fallback) -> Option<f64> {
+        (self.nearest < fallback.floor_beside_first).then_some(fallback.standing)
+    }
+}
+
 /// A row, at the standing that its usual floor gives it.
 struct Found {
     neighbor: Neighbor,
@@ -84,6 +99,7 @@ impl TopK {
             count,
             start: None,
             sieves: Vec::new(),
+            keeps_reserves: false,
             metric,
             standings,
             nearest: f64::INFINITY,
@@ -135,7 +151,7 @@ impl TopK {
             }
             self.found.reserve(self.found.len().max(32));
         }
-        let neighbor = Neighbor { part, row, distance, standing };
+        let neighbor = Neighbor { part, row, distance, standing, fallback: None };
         self.found.push(Found { neighbor, floor_beside_first, least_standing });
         Ok(())
     }
@@ -278,13 +294,19 @@ impl TopK {
     pub fn take(&mut self) -> Vec<Neighbor> {
         self.prune();
         release(std::mem::take(&mut self.charged_bytes));
+        let bound = self.bound();
         let settle = |Found { neighbor, floor_beside_first, least_standing }| {
-            let is_beside_first = floor_beside_first <= self.nearest;
-            let standing = if is_beside_first { least_standing } else { neighbor.standing };
-            Neighbor { standing, ..neighbor }
+            let fallback = Fallback { floor_beside_first, standing: neighbor.standing };
+            if least_standing == neighbor.standing || bound.demotes(fallback).is_some() {
+                return neighbor;
+            }
+            Neighbor { standing: least_standing, fallback: Some(fallback), ..neighbor }
         };
         let mut answer = Vec::from_iter(std::mem::take(&mut self.found).into_iter().map(settle));
-        let count = self.count + answer.iter().filter(|it| Some(it.distance) == self.start).count();
+        let is_extra = |it: &&Neighbor| {
+            Some(it.distance) == self.start || self.keeps_reserves && it.fallback.is_some()
+        };
+        let count = self.count + answer.iter().filter(is_extra).count();
         if answer.len() > count {
             let last = answer.select_nth_unstable_by_key(count - 1, Neighbor::rank).1.rank();
             answer.retain(|found| found.rank() <= last);

@@ -370,6 +370,7 @@ impl Search {
                 (ranked, page.needs_sorting) = search.run(scope, reader)?;
                 self.is_approximate = search.is_approximate();
                 self.for_merging = search.for_merging.take();
+                page.limit += self.for_merging.as_ref().map_or(0, |it| it.reserves());
                 (ranked, page)
             }
             Work::Resuming(resuming, page) => (resuming.run(page, scope, reader)?, page),

@@ -4,6 +4,7 @@
 //! needs. To save that round, it also runs a trial search over guessed matches while it waits. The
 //! guess decides only what is fetched early, never the answer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_format::{Damaged, ReadError, Reader, Tier};
@@ -18,7 +19,9 @@ use crate::filter::{Matches, SegmentFilter};
 use crate::segment::LiveSegment;
 use crate::tail::TailMatches;
 use crate::{Chunk, Round, Snapshot, bitmap};
-use freshet_vector::{Bound, Candidates, Index, Nearest, Neighbor, Part, Parts, TailVectors};
+use freshet_vector::{
+    Bound, Candidates, Fallback, Index, Nearest, Neighbor, Part, Parts, TailVectors,
+};
 
 /// For this many matches, fetching each one's full vector costs less than fetching codes would.
 const FEW_ROWS: u64 = 64;
@@ -50,8 +53,15 @@ pub(super) struct ByDistance {
 #[derive(Default)]
 pub(super) struct ForMerging {
     pub bound: Option<Bound>,
-    /// That of each row, in the order of the answer.
-    pub standings: Vec<f64>,
+    /// Those of the rows whose standing is not their distance, or might not stay so.
+    pub standings: BTreeMap<Place, (f64, Option<Fallback>)>,
+}
+
+impl ForMerging {
+    /// How many rows could lose their places to those that follow.
+    pub fn reserves(&self) -> usize {
+        self.standings.values().filter(|(_, fallback)| fallback.is_some()).count()
+    }
 }
 
 impl ByDistance {
@@ -80,10 +90,15 @@ impl ByDistance {
         })
     }
 
-    /// Makes it one part of a search, whose other parts may have reached a `bound`.
-    pub fn join(&mut self, bound: Option<Bound>) {
-        bound.into_iter().for_each(|bound| self.nearest.keep_within(bound));
-        self.for_merging = Some(Box::default());
+    /// Makes it one part of a search.
+    pub fn join(&mut self) {
+        self.nearest.keep_reserves();
+        self.for_merging = (!self.exact).then(Box::default);
+    }
+
+    /// As [`Nearest::keep_within`].
+    pub fn keep_within(&mut self, bound: Bound) {
+        self.nearest.keep_within(bound);
     }
 
     pub fn is_approximate(&self) -> bool {
@@ -113,14 +128,19 @@ impl ByDistance {
         if is_reordered {
             found.sort_by_key(Neighbor::rank);
         }
+        let place = |it: &Neighbor| Place {
+            part: place_among_all(it.part, self.attribute, &scope.snapshot),
+            row: it.row,
+        };
         if let Some(kept) = &mut self.for_merging {
-            let standings = found.iter().map(|it| it.standing).collect();
+            let moved =
+                found.iter().filter(|it| it.standing != it.distance || it.fallback.is_some());
+            let standings = moved.map(|it| (place(it), (it.standing, it.fallback))).collect();
             **kept = ForMerging { bound: Some(self.nearest.bound()), standings };
         }
-        let rows = found.into_iter().map(|found @ Neighbor { part, row, distance, .. }| {
-            let part = place_among_all(part, self.attribute, &scope.snapshot);
-            (found.rank(), Place { part, row }, Some(Measure::of_distance(distance)))
-        });
+        let rows = found
+            .into_iter()
+            .map(|it| (it.rank(), place(&it), Some(Measure::of_distance(it.distance))));
         Ok((rank(rows).collect(), is_reordered))
     }
 
@@ -228,6 +248,9 @@ impl ByDistance {
     /// Makes the search exact if so few rows match that all their full vectors can be fetched, which
     /// spares a cold one the round of codes. A warm one does the same, or it could find other rows.
     fn skip_codes(&mut self, snapshot: &Snapshot, matches: &[Matches<'_>], reader: &Reader) {
+        if snapshot.is_divided() {
+            return self.nearest.scan_segments_of_up_to(FEW_ROWS as u32);
+        }
         let total = |count: fn(&Matches<'_>) -> u32| {
             matches.iter().map(|matches| u64::from(count(matches))).sum::<u64>()
         };

@@ -249,6 +249,11 @@ impl Reading {
         )
     }
 
+    /// Once it has run, where the rows of its page are, in the order by which they were chosen.
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.ranked[self.wanted.clone()].iter().map(|it| it.place)
+    }
+
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Row>, ReadError> {
         let Self { ranked, wanted, projection, needs_sorting, cut_ties, page, surplus_bytes } =
             self;
@@ -275,10 +280,11 @@ impl Reading {
             }
         }
         let page = page.get_or_insert_with(|| Documents::new(ranked, wanted.clone()));
-        let documents = page.run(ranked, projection, scope, reader)?.into_iter();
+        let documents = page.run(ranked, projection, scope, reader)?;
+        ranked[wanted.clone()].iter_mut().zip(&documents).for_each(|(it, read)| *it = read.0);
         let row =
             |(Ranked { distance, .. }, document)| Row { distance, ..Row::new(document, None) };
-        let mut rows = Vec::from_iter(documents.map(row));
+        let mut rows = Vec::from_iter(documents.into_iter().map(row));
         if *needs_sorting {
             sort_by_distance(&mut rows);
         }

@@ -7,9 +7,13 @@ use freshet_governor::spend;
 use freshet_model::{
     Document, Id, Measure, Output, Projection, Query, Ranking, Row, Scalar, Vectors,
 };
+use freshet_vector::{Bound, Fallback};
 use serde::{Deserialize, Serialize};
 
 const MERGED_HIT_NANOS: u64 = 50;
+
+/// Those of the hits that have one, by their places in the list.
+pub(super) type Fallbacks = Vec<(u32, Fallback)>;
 
 /// One ranked row of one part.
 #[derive(Serialize, Deserialize)]
@@ -25,9 +29,12 @@ pub struct Hit {
     pub(super) keys: Vec<SortKey>,
     /// Its values for `limit.per`.
     pub(super) group: Vec<Option<Scalar>>,
-    /// What its search chose it by, if the parts share a bound. That is a bound on standings, so hits
-    /// must then be merged by these, or a longer page could have a row that a shorter one lacks.
+    /// What an approximate search chose it by. Hits must be merged by these, or a row's place would
+    /// depend on which others share its part.
     pub(super) standing: Option<f64>,
+    /// Set only during a merge. The encoding is frozen, so these are sent as [`Fallbacks`].
+    #[serde(skip)]
+    pub(super) fallback: Option<Fallback>,
 }
 
 /// A distance, a score or an attribute, such that the lesser key ranks first.
@@ -65,7 +72,9 @@ impl Hit {
     }
 
     fn compare(&self, other: &Self) -> Ordering {
-        let standings = self.standing.zip(other.standing);
+        // An older node sends none, and then the distance stands in.
+        let standing = |hit: &Self| hit.standing.or(hit.distance.map(Measure::to_f64));
+        let standings = self.standing.or(other.standing).and(standing(self).zip(standing(other)));
         let by_keys =
             || (&self.keys, &self.id, self.part).cmp(&(&other.keys, &other.id, other.part));
         standings
@@ -85,7 +94,26 @@ impl Hit {
 pub(super) struct Hits(pub Vec<Hit>);
 
 impl Hits {
-    /// Keeps the first `count` of both lists.
+    /// Applies those of its `fallbacks` that `bound` calls for, and gives the others to their hits.
+    pub fn settle(&mut self, fallbacks: Fallbacks, bound: Option<Bound>) {
+        let mut has_moved = false;
+        for (place, fallback) in fallbacks {
+            let Some(hit) = self.0.get_mut(place as usize) else { continue };
+            match bound.and_then(|bound| bound.demotes(fallback)) {
+                Some(standing) => (hit.standing, has_moved) = (Some(standing), true),
+                None => hit.fallback = Some(fallback),
+            }
+        }
+        if has_moved {
+            self.0.sort_by(Hit::compare);
+        }
+    }
+
+    pub fn take_fallbacks(&mut self) -> Fallbacks {
+        (0..).zip(&mut self.0).filter_map(|(at, hit)| Some((at, hit.fallback.take()?))).collect()
+    }
+
+    /// Keeps the first `count` of both lists, not counting the hits that may yet fall back.
     ///
     /// An approximate search may choose a row later than its distance says, so that its pages fit
     /// together. To sort the rows would undo that, so each list keeps its own order.
@@ -104,11 +132,18 @@ impl Hits {
             let Ranking::PerGroup { limit, .. } = ranking else { return true };
             *counts.entry(hit.group.clone()).and_modify(|count| *count += 1).or_insert(1) <= *limit
         };
-        self.0 = merged.filter(has_room).take(count).collect();
+        let mut settled = 0;
+        let is_needed = |hit: &Hit| {
+            let is_needed = settled < count;
+            settled += usize::from(hit.fallback.is_none());
+            is_needed
+        };
+        self.0 = merged.filter(has_room).take_while(is_needed).collect();
     }
 
-    pub fn into_page(mut self, ranking: &Ranking, offset: usize) -> Vec<Hit> {
+    pub fn into_page(mut self, ranking: &Ranking, offset: usize, limit: usize) -> Vec<Hit> {
         self.0.drain(..offset.min(self.0.len()));
+        self.0.truncate(limit);
         if matches!(ranking.ungrouped(), Ranking::Nearest { exact: false, .. }) {
             self.0.iter_mut().for_each(|hit| hit.standing = None);
             self.0.sort_by(Hit::compare);

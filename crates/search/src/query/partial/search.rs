@@ -5,16 +5,16 @@ use std::time::Duration;
 use freshet_format::{ReadError, Reader};
 use freshet_governor::release;
 use freshet_model::{
-    Field, Filter, Float, Id, Output, Projection, Query, Ranking, Row, Scalar, Score, Worth,
+    Field, Filter, Float, Id, Measure, Output, Projection, Query, Ranking, Row, Scalar, Score,
+    Worth,
 };
 use freshet_vector::Bound;
 use serde::{Deserialize, Serialize};
 
 use super::Partial;
-use super::hits::{Hit, Hits, SortKey};
+use super::hits::{Fallbacks, Hit, Hits, SortKey};
 use super::proximity::bounded_vector;
 use crate::query::Work;
-use crate::query::nearest::ForMerging;
 use crate::query::rows::Reading;
 use crate::query::scored::DocumentScorer;
 use crate::{Search, Snapshot};
@@ -67,7 +67,10 @@ impl PartSearch {
         }
         let mut search = Search::filtering_first(snapshot, query);
         let page = match &mut search.work {
-            Work::Nearest(_, page) => Some(page),
+            Work::Nearest(nearest, page) => {
+                nearest.join();
+                Some(page)
+            }
             Work::Staged(work) => Some(&mut work.0.page),
             _ => None,
         };
@@ -77,12 +80,14 @@ impl PartSearch {
         Self { search, part: seat.number, order, grouped, takes_bound }
     }
 
-    /// Has an approximate search give a [bound](Partial::bound), and keep within that of another part, if
-    /// there is one yet. Call it for all the parts or for none.
+    /// Has an approximate search keep within the [bound](Partial::bound) of another part, if there is one
+    /// yet. That changes no merged answer.
     #[must_use]
     pub fn within(mut self, bound: Option<Bound>) -> Self {
-        if let (Work::Nearest(search, _), true) = (&mut self.search.work, self.takes_bound) {
-            search.join(bound);
+        if let Work::Nearest(search, _) = &mut self.search.work
+            && let Some(bound) = bound.filter(|_| self.takes_bound)
+        {
+            search.keep_within(bound);
         }
         self
     }
@@ -109,15 +114,21 @@ impl PartSearch {
     fn rank(&mut self, reader: &Reader) -> Result<(Partial, Shortlist), ReadError> {
         let rows = self.search.run(reader)?.into_rows();
         let mut hits = Vec::from_iter(rows.into_iter().zip(0..).map(|(row, at)| self.hit(row, at)));
-        let ForMerging { bound, standings } =
-            self.search.for_merging.take().map(|it| *it).unwrap_or_default();
-        hits.iter_mut().zip(standings).for_each(|(hit, standing)| hit.standing = Some(standing));
         let ranking = match std::mem::replace(&mut self.search.work, Work::Nothing) {
             Work::Reading(reading) => Some(reading),
             _ => None,
         };
+        let (mut bound, mut fallbacks) = (None, Fallbacks::new());
+        if let (Some(kept), Some(ranking)) = (self.search.for_merging.take(), &ranking) {
+            bound = kept.bound;
+            for (hit, place) in hits.iter_mut().zip(ranking.places()) {
+                let moved = kept.standings.get(&place);
+                hit.standing = moved.map(|it| it.0).or(hit.distance.map(Measure::to_f64));
+                fallbacks.extend(moved.and_then(|it| Some((hit.position, it.1?))));
+            }
+        }
         let shortlist = Shortlist { ids: hits.iter().map(|hit| hit.id.clone()).collect(), ranking };
-        Ok((Partial { hits: Hits(hits), bound, ..Partial::default() }, shortlist))
+        Ok((Partial { hits: Hits(hits), bound, fallbacks, ..Partial::default() }, shortlist))
     }
 
     fn hit(&self, Row { document, distance, .. }: Row, position: u32) -> Hit {
@@ -137,7 +148,16 @@ impl PartSearch {
             }
         };
         let group = self.grouped.iter().copied().map(value).collect();
-        Hit { id: document.id, distance, part: self.part, position, keys, group, standing: None }
+        Hit {
+            id: document.id,
+            distance,
+            part: self.part,
+            position,
+            keys,
+            group,
+            standing: None,
+            fallback: None,
+        }
     }
 }
 
