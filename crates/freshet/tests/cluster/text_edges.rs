@@ -21,31 +21,58 @@ async fn fragments(text: &str, rank_by: Value, options: Value) -> Vec<Value> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug readings_stop_silently")]
 async fn spaced_initials_are_found_after_many_others() {
-    let text = "A. B. C. D. E. F. G. H. ".repeat(10_000) + "see 15 U. S. C. 78j";
+    let text = |runs| "A. B. C. D. E. F. G. H. ".repeat(runs) + "see 15 U. S. C. 78j";
     let query = json!({"top_k": 1, "filters": ["text", "ContainsAllTokens", "USC"]});
-    let rows = search(&text, json!({"tokenizer": "legal"}), query).await;
-    assert_eq!(rows.as_array().unwrap().len(), 1, "known bug readings_stop_silently");
+    let rows = search(&text(8_900), json!({"tokenizer": "legal"}), query).await;
+    assert_eq!(rows.as_array().unwrap().len(), 1);
+    // Even without that tokenizer, since it could be chosen later.
+    let cluster = Cluster::start(1, &[]).await;
+    let write = json!({"upsert_rows": [{"id": 1, "text": text(10_000)}]});
+    assert_eq!(cluster.client(0).write("m", &write).await.unwrap().status, 413);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug match_across_fragments_has_no_highlight")]
 async fn a_match_in_two_sentences_is_highlighted() {
-    let rank_by = json!(["text", "ContainsAllTokens", "lease deposit"]);
-    let found = fragments("The lease has ended. The deposit is due.", rank_by, json!({})).await;
-    assert!(!found.is_empty(), "known bug match_across_fragments_has_no_highlight");
+    let (text, options) =
+        ("The lease has ended. The deposit is\ndue.", json!({"include_offsets": "utf-8"}));
+    for (operator, words, ranges) in [
+        ("ContainsAllTokens", "lease deposit", json!([[[4, 9]], [[25, 32]]])),
+        ("ContainsTokenSequence", "deposit is due", json!([[[25, 35]], [[36, 39]]])),
+    ] {
+        let found = fragments(text, json!(["text", operator, words]), options.clone()).await;
+        assert_eq!(Value::from_iter(found.iter().map(|it| it["match_ranges"].clone())), ranges);
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug crop_counts_spellings")]
 async fn a_crop_counts_the_spellings_of_a_word_once() {
     let filler = " and so on".repeat(12);
     let text = format!("RENT: Rent means base rent{filler} until rent is in arrears{filler}");
     let found =
         fragments(&text, json!(["text", "BM25", "rent arrears"]), json!({"max_chars": 40})).await;
-    assert!(
-        found[0]["text"].as_str().unwrap().contains("arrears"),
-        "known bug crop_counts_spellings"
-    );
+    assert!(found[0]["text"].as_str().unwrap().contains("arrears"));
+}
+
+#[tokio::test]
+async fn no_row_is_deleted_for_letters_that_may_only_be_neighbours() {
+    let cluster = Cluster::start(1, &[]).await;
+    let schema = json!({"text": {"type": "string", "full_text_search": {"tokenizer": "legal"}}});
+    for (text, words, is_sure) in [
+        ("sold to B. C sued", "B.C.", false),
+        ("15 U. S. C. 78j", "U.S.", false),
+        ("15 U. S. C. 78j", "S.C.", false),
+        ("plan B I think", "BI", false),
+        ("15 U. S. C. 78j", "USC", true),
+        ("U. S. v. Nixon", "U.S.", true),
+        ("B.C. sold to B. C sued", "B.C.", true),
+        ("an-\nte", "ante", true),
+    ] {
+        let write = json!({"upsert_rows": [{"id": 1, "text": text}], "schema": schema});
+        Table::new("m", 0).write(&cluster.client(0), &write).await;
+        let delete = json!({"delete_by_filter": ["text", "ContainsAllTokens", words]});
+        let reply = cluster.client(0).write("m", &delete).await.unwrap();
+        assert_eq!(reply.status, if is_sure { 200 } else { 400 }, "{words} in {text}");
+        assert!(!is_sure || reply.ok().unwrap()["rows_deleted"] == 1);
+    }
 }
