@@ -3,8 +3,8 @@
 - **Status:** partly fixed
 - **Harm:** wrong answer
 - **Found by:** a tester of known issues
-- **Test:** `crates/freshet/tests/cluster/import_faithful.rs`: `mixed_units_a_table_as_one_object_and_a_late_embedding_are_refused`, `an_emptied_namespace_comes_back_settled`
-- **Left:** an emptied namespace comes back unsettled, and two separate imports can still differ in a duration's unit
+- **Test:** `crates/freshet/tests/cluster/import_faithful.rs`: `mixed_units_a_table_as_one_object_and_a_late_embedding_are_refused`, `a_duration_is_not_added_to_numbers_of_an_unknown_unit`, `an_emptied_namespace_comes_back_settled`
+- **Left:** an emptied namespace comes back unsettled
 
 ## How it showed
 
@@ -20,3 +20,5 @@ namespace.
 
 The import reads the units, and refuses files that differ in them. It refuses a lone object whose values are all objects
 with the same keys.
+
+It also refuses a duration for an attribute that the namespace has already, unless `--schema` names it.

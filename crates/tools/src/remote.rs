@@ -267,10 +267,26 @@ pub(crate) fn is_absence(reply: &Reply) -> bool {
     reply.status == 404 && is_a_nodes(json_of(reply))
 }
 
-/// What tells the namespace of this `metadata` from any other that has had its name, or was restored
-/// in its place. Older nodes give only the time.
-pub(crate) fn life_of(metadata: &Value) -> Value {
-    serde_json::json!([metadata["life_id"], metadata["created_at"]])
+/// What tells a namespace from any other that has had its name, or was restored in its place: its
+/// `life_id`, which older nodes do not give, and its `created_at`.
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Life(Value);
+
+impl Life {
+    pub fn of(metadata: &Value) -> Self {
+        Self(serde_json::json!([metadata["life_id"], metadata["created_at"]]))
+    }
+
+    /// Whether `metadata` is of the same life. It learns the id, if it had none.
+    pub fn goes_on_in(&mut self, metadata: &Value) -> bool {
+        let (Self(ours), Self(theirs)) = (&mut *self, Self::of(metadata));
+        let may_have_one_id = ours[0].is_null() || theirs[0].is_null() || ours[0] == theirs[0];
+        let is_same = may_have_one_id && !theirs[1].is_null() && ours[1] == theirs[1];
+        if is_same && ours[0].is_null() {
+            *ours = theirs;
+        }
+        is_same
+    }
 }
 
 /// Null if the body is not JSON.

@@ -195,3 +195,38 @@ async fn a_move_keeps_the_metric_of_a_dropped_vector() {
         "euclidean_squared"
     );
 }
+
+#[tokio::test]
+async fn the_progress_of_one_export_is_not_taken_for_anothers() {
+    let (old, new) = tokio::join!(Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let folder = Folder::new();
+    let path = folder.0.path().display();
+    // It makes the first move fail, which leaves the progress behind.
+    Table::new("n", 2).upsert(&new.client(0), 0..1, 1).await;
+    let import = async |version, flag| {
+        for name in ["m", "n"] {
+            Table::new(name, 2).upsert(&old.client(0), 0..3, version).await;
+        }
+        tool(&old, &format!("export --prefix= --to {path}/{version}")).await.ok();
+        tool(&new, &format!("import --all {path}/{version} --progress-file {path}/p{flag}")).await
+    };
+    import(1, "").await.failed("n: it exists");
+    import(2, "").await.failed("m: it exists");
+    import(3, " --into-existing").await.ok();
+    assert_eq!(exported(&new, "m").await, exported(&old, "m").await);
+}
+
+#[tokio::test]
+async fn a_duration_is_not_added_to_numbers_of_an_unknown_unit() {
+    let cluster = Cluster::start(1, &[]).await;
+    tool(&cluster, &format!("import m {}", parquet("seconds"))).await.ok();
+    tool(&cluster, &format!("import m {}", parquet("milliseconds"))).await.failed("unknown unit");
+}
+
+#[tokio::test]
+async fn an_older_export_of_no_rows_is_imported() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let file = save(&folder, "m.ndjson", r#"{"$schema":{"id":{"type":"uint"}}}"#);
+    tool(&cluster, &format!("import m {file}")).await.ok();
+    assert_eq!(cluster.client(0).metadata("m").await.unwrap().status, 200);
+}

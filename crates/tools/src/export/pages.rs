@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use uuid::Uuid;
 
 use crate::many::folder::Settings;
-use crate::remote::{Remote, accepted, life_of};
+use crate::remote::{Life, Remote, accepted};
 use crate::source::{EXPORT_KEY, ExportMark, SCHEMA_KEY};
 
 /// Pages start small, and then take as many rows as come to about this size.
@@ -40,7 +40,7 @@ struct Page<'a> {
 /// How far an export has come. Between two pages it can be stored, and taken up by another process.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Export {
-    life: Value,
+    life: Life,
     rows: u64,
     schemas: Schemas,
     last_id: Option<Value>,
@@ -63,7 +63,7 @@ pub(super) fn settings_of(metadata: &Value) -> Settings {
 impl Export {
     pub fn new(metadata: &Value) -> Self {
         Self {
-            life: life_of(metadata),
+            life: Life::of(metadata),
             rows: 0,
             schemas: Schemas::default(),
             last_id: None,
@@ -74,7 +74,7 @@ impl Export {
 
     /// Whether it can go on in the namespace that now has this `metadata`.
     pub fn can_resume(&self, metadata: &Value) -> bool {
-        self.life == life_of(metadata)
+        self.life.clone().goes_on_in(metadata)
             && self.schemas.clone().update(&metadata["schema"], &mut std::io::sink()).is_ok()
     }
 
@@ -121,7 +121,7 @@ impl Export {
             let body = accepted(reply)?;
             let latest =
                 remote.metadata(name).await?.context(format!("there is no namespace {name}"))?;
-            ensure!(self.life == life_of(&latest), "{name} was replaced meanwhile");
+            ensure!(self.life.goes_on_in(&latest), "{name} was replaced meanwhile");
             let Page { rows } = serde_json::from_slice(&body)?;
             // Attributes come and go, so the schema must be the same before and after a page. Even so
             // the page may have one that came and went in between.
@@ -262,6 +262,15 @@ fn with_packed_vectors(row: &Row, schema: &Value) -> Result<BTreeMap<String, Box
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_export_goes_on_between_older_and_newer_nodes_but_not_in_another_life() {
+        let life = |id: Value, time| json!({"life_id": id, "created_at": time});
+        let (old, new) = (life(Value::Null, "noon"), life("1".into(), "noon"));
+        assert!(Export::new(&old).can_resume(&new) && Export::new(&new).can_resume(&old));
+        assert!(!Export::new(&new).can_resume(&life("2".into(), "noon")));
+        assert!(!Export::new(&old).can_resume(&life("1".into(), "night")));
+    }
 
     #[test]
     fn a_page_with_an_attribute_that_came_and_went_is_not_described() {

@@ -15,9 +15,9 @@ use super::batch::{Ids, report_repeats};
 use super::one::{Import, Options, Rows};
 use super::split::Split;
 use crate::many::Jobs;
-use crate::many::folder::{Exported, Manifest, file_of};
+use crate::many::folder::{Exported, Manifest, digest_of, file_of};
 use crate::many::journal::Journal;
-use crate::remote::{Remote, accepted, life_of};
+use crate::remote::{Life, Remote, accepted};
 use crate::source::{Declarations, open_export};
 
 const PROGRESS_FILE: &str = "_import.jsonl";
@@ -27,9 +27,11 @@ const METRIC_CARRIER: &str = "freshet_import_metric";
 /// How far one namespace has come.
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
-    /// See [`life_of`].
     #[serde(alias = "created_at")]
-    life: Value,
+    life: Life,
+    /// That of the file whose rows are counted. Another export of the same name has another.
+    #[serde(default)]
+    digest: String,
     /// So many of the file's first rows are in.
     rows: u64,
     /// Only the settings may be left, after which the namespace may refuse writes.
@@ -92,7 +94,7 @@ impl Folder {
     }
 
     /// Notes the namespace's life before it gets a row, so that a later run takes no other for its own.
-    async fn claim(&self, name: &Name, import: &Import<'_>) -> Result<Progress> {
+    async fn claim(&self, name: &Name, import: &Import<'_>, digest: String) -> Result<Progress> {
         if import.metadata.is_null() {
             let mut schema_line = self.rows(name)?;
             schema_line.records = Box::new(schema_line.records.take(1));
@@ -107,7 +109,7 @@ impl Folder {
             "it exists, and this import did not make it: delete it, or give --into-existing to \
              keep its other rows"
         );
-        let progress = Progress { life: life_of(&metadata), ..Progress::default() };
+        let progress = Progress { life: Life::of(&metadata), digest, ..Progress::default() };
         self.journal.append(&(name, &progress))?;
         tokio::task::block_in_place(|| self.journal.sync())?;
         Ok(progress)
@@ -132,15 +134,18 @@ impl Folder {
         self: Arc<Self>,
         name: Name,
         Exported { mut settings, .. }: Exported,
-        earlier: Option<Progress>,
+        mut earlier: Option<Progress>,
         counter: ProgressBar,
     ) -> Result<()> {
         let mut import = Import::new(&self.remote, &name, &self.options).await?;
         let fixed = ["sharding", "encryption"].iter().filter_map(|it| settings.remove_entry(*it));
         import.fixed = fixed.collect();
-        let mut progress = match earlier.filter(|it| it.life == life_of(&import.metadata)) {
+        let digest = tokio::task::block_in_place(|| digest_of(&file_of(&self.path, &name)))?;
+        let is_own =
+            |it: &mut Progress| it.digest == digest && it.life.goes_on_in(&import.metadata);
+        let mut progress = match earlier.take_if(is_own) {
             Some(progress) => progress,
-            None => self.claim(&name, &import).await?,
+            None => self.claim(&name, &import, digest).await?,
         };
         import.skip = progress.rows;
         if !progress.has_all_rows {
@@ -150,8 +155,8 @@ impl Folder {
                 progress.rows = sender.done_rows;
                 self.journal.append(&(&name, &progress))?;
             }
-            let life = life_of(&self.present(&name).await?);
-            ensure!(progress.life == life, "it was replaced meanwhile");
+            let latest = self.present(&name).await?;
+            ensure!(progress.life.goes_on_in(&latest), "it was replaced meanwhile");
             progress.has_all_rows = true;
             self.journal.append(&(&name, &progress))?;
         }

@@ -4,12 +4,15 @@
 //! counts are on the disk, so an export can go on from each namespace's last one.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use freshet_model::Name;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::journal::Journal;
 
@@ -83,4 +86,16 @@ pub(crate) fn file_of(folder: &Path, name: &Name) -> PathBuf {
         0 => format!("{name}.ndjson"),
         capitals => format!("{name}@{capitals:x}.ndjson"),
     })
+}
+
+/// A hash of all that the file at `path` holds.
+pub(crate) fn digest_of(path: &Path) -> Result<String> {
+    let (mut file, mut hasher) =
+        (BufReader::with_capacity(1 << 18, File::open(path)?), Xxh3::new());
+    while let bytes @ [_, ..] = file.fill_buf()? {
+        hasher.update(bytes);
+        let length = bytes.len();
+        file.consume(length);
+    }
+    Ok(format!("{:032x}", hasher.digest128()))
 }

@@ -141,6 +141,7 @@ impl Input {
                 let may_guess = self.vector_column.is_empty() && !self.is_matrix();
                 let options = parquet::Options {
                     declared: declared.all.clone(),
+                    by_user: declared.by_user.clone(),
                     vectors: (!may_guess).then_some(vectors),
                     dropped,
                     id_column: self.id_column.clone(),

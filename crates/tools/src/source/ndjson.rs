@@ -159,7 +159,8 @@ fn flatten(
 /// Refuses a lone object of objects that all have the same keys, which is how pandas writes a whole table.
 fn first_record(input: &mut impl BufRead, line_number: &mut u64) -> Result<Option<Record>> {
     let record = next_record(input, line_number)?;
-    let mut keys = record.iter().flat_map(Record::values).map(|value| {
+    let row = record.iter().filter(|it| !it.contains_key(SCHEMA_KEY));
+    let mut keys = row.flat_map(Record::values).map(|value| {
         serde_json::from_str::<Record>(value.get()).ok().map(|it| Vec::from_iter(it.into_keys()))
     });
     let first = keys.next().flatten();

@@ -45,6 +45,8 @@ struct Column {
 /// What the user has said about the columns.
 pub(super) struct Options {
     pub declared: Declarations,
+    /// Those of them that are not just the namespace's.
+    pub by_user: Declarations,
     /// `None` if the vector is to be guessed.
     pub vectors: Option<Vec<String>>,
     pub dropped: Vec<String>,
@@ -66,7 +68,7 @@ pub(super) fn survey(paths: &[&Path], options: Options) -> Result<Reader> {
             );
         }
     }
-    durations::check_units(paths, &options.dropped)?;
+    durations::check_units(paths, &options)?;
     Ok(Reader::new(implied, move |path, bar| Ok(open(path, &options, bar)?.records)))
 }
 
