@@ -46,7 +46,8 @@ pub struct TopK {
     standings: BinaryHeap<u64>,
     /// The least standing, if every row has its floor beside the first.
     nearest: f64,
-    found: Vec<Found>,
+    /// Each as if it were beside the first row, with the fallback that its usual floor gives it.
+    found: Vec<Neighbor>,
     charged_bytes: u64,
     shared: Option<Arc<SharedBounds>>,
 }
@@ -76,14 +77,6 @@ impl Bound {
     pub fn demotes(self, fallback: Fallback) -> Option<f64> {
         (self.nearest < fallback.floor_beside_first).then_some(fallback.standing)
     }
-}
-
-/// A row, at the standing that its usual floor gives it.
-struct Found {
-    neighbor: Neighbor,
-    /// Its floor beside the first row, as a distance, and its standing if that row is so far.
-    floor_beside_first: f64,
-    least_standing: f64,
 }
 
 impl TopK {
@@ -151,8 +144,8 @@ impl TopK {
             }
             self.found.reserve(self.found.len().max(32));
         }
-        let neighbor = Neighbor { part, row, distance, standing, fallback: None };
-        self.found.push(Found { neighbor, floor_beside_first, least_standing });
+        let fallback = Some(Fallback { floor_beside_first, standing });
+        self.found.push(Neighbor { part, row, distance, standing: least_standing, fallback });
         Ok(())
     }
 
@@ -287,7 +280,7 @@ impl TopK {
 
     fn prune(&mut self) {
         let limit = self.limit();
-        self.found.retain(|found| found.least_standing <= limit);
+        self.found.retain(|found| found.standing <= limit);
     }
 
     /// The answer, nearest first.
@@ -295,12 +288,12 @@ impl TopK {
         self.prune();
         release(std::mem::take(&mut self.charged_bytes));
         let bound = self.bound();
-        let settle = |Found { neighbor, floor_beside_first, least_standing }| {
-            let fallback = Fallback { floor_beside_first, standing: neighbor.standing };
-            if least_standing == neighbor.standing || bound.demotes(fallback).is_some() {
-                return neighbor;
+        let settle = |found: Neighbor| {
+            let fallback = found.fallback.filter(|it| it.standing != found.standing);
+            match fallback.and_then(|it| bound.demotes(it)) {
+                Some(standing) => Neighbor { standing, fallback: None, ..found },
+                None => Neighbor { fallback, ..found },
             }
-            Neighbor { standing: least_standing, fallback: Some(fallback), ..neighbor }
         };
         let mut answer = Vec::from_iter(std::mem::take(&mut self.found).into_iter().map(settle));
         let is_extra = |it: &&Neighbor| {
