@@ -68,6 +68,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Recall that each namespace measures and holds](recall-audits.md)
 - [Recall on classes of data that the index had not seen](unseen-classes.md)
 - [A lower floor, luck at top 1, and who pays for audits](recall-tuning.md)
+- [Leads of wrong answers, and what came of them](leads-of-wrong-answers.md)
 - [A stopping rule that was fitted to our data](fitted-stopping-rule.md)
 - [What a search costs](search-cost.md)
 - [The sieve: reading only the signs that a query needs](sieve.md)

@@ -134,6 +134,7 @@ fn describe(test: &Filter) -> String {
                 ValueTest::Pattern(_) => "matches a pattern",
                 ValueTest::Fuzzy(_) => "nearly holds a text",
                 ValueTest::Phrases(_) => "has a word in the place of each dropped one",
+                ValueTest::Unmistakable(_) => "has those beyond doubt",
                 ValueTest::InFragment(..) => "has those in one sentence or paragraph",
             };
             format!("{what}, reading each row that the other tests leave")

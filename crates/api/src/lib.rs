@@ -46,4 +46,7 @@ pub use reply::{
 pub use reply_size::is_brief_reply;
 pub use schema::{UNKNOWN_TYPE, summarise as summarise_schema};
 pub use status::{retry_after, status};
-pub use write::{Write, check_deletion, parse_background_copy, parse_schema_update, parse_write};
+pub use write::{
+    Write, check_deletion, check_no_parameters, parse_background_copy, parse_schema_update,
+    parse_write,
+};

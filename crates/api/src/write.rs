@@ -230,3 +230,13 @@ fn join(rows: Option<Rows>, columns: Option<Columns>) -> Result<Option<Table>, E
         (None, None) => Ok(None),
     }
 }
+
+/// Refuses a change's query string. A `dry_run` or a condition there would be ignored, and the rows changed.
+pub fn check_no_parameters(query_string: &str) -> Result<(), Error> {
+    let mut names = form_urlencoded::parse(query_string.as_bytes()).map(|(name, _)| name);
+    // The SDKs add this one to tell their own methods apart.
+    match names.find(|name| name != "stainless_overload") {
+        Some(_) => refuse!("a change takes no parameters in its URL: put them in the body"),
+        None => Ok(()),
+    }
+}

@@ -48,7 +48,7 @@ pub struct Batch {
 pub struct Selection {
     /// Which.
     pub filter: Filter,
-    /// Those whose times are [too close to tell](too_close_to_tell). If one exists, the write is refused.
+    /// Those whose times or initials are [too close to tell](too_close_to_tell). If one exists, the write is refused.
     pub undecidable: Option<Filter>,
     /// At most how many.
     pub row_limit: usize,
@@ -198,11 +198,13 @@ pub enum Condition {
     },
 }
 
-/// Why a write is refused whose effect depends on what was cut from a stored time.
+/// Why a write is refused whose effect depends on what was cut from a stored time, or on how spaced
+/// letters are read.
 pub fn too_close_to_tell() -> Error {
     let problem = "this write compares a time that is finer than a millisecond with a stored one \
                    in the same millisecond, and times are stored without such digits: cut it to \
-                   milliseconds";
+                   milliseconds. Or its token filter matches a row only by letters that may not be \
+                   one name, as in `sold to B. C sued`: leave that row out, or write it by id";
     Error::Invalid(problem.into())
 }
 

@@ -55,6 +55,8 @@ pub enum ValueTest {
     InFragment(Fragmenting, Arc<TokenTest>),
     /// The tokens pass a test whose phrases start or end with dropped words.
     Phrases(TokenTest),
+    /// The tokens pass without joining letters that may only happen to be neighbours.
+    Unmistakable(Arc<TokenTest>),
 }
 
 impl ValueTest {
@@ -80,6 +82,7 @@ impl ValueTest {
             Self::Pattern(pattern) => texts.any(|text| pattern.matches(text)),
             Self::Fuzzy(fuzzy) => texts.any(|text| fuzzy.matches(text)),
             Self::Phrases(test) => test.matches(texts),
+            Self::Unmistakable(test) => test.surely_matches(texts),
             Self::InFragment(fragmenting, test) => texts.any(|text| {
                 let mut memory = Scratch::default();
                 let mut fragments =
@@ -91,7 +94,7 @@ impl ValueTest {
 
     fn locate(&self, text: &str) -> Vec<Range<usize>> {
         match self {
-            Self::Equals(_) | Self::Pattern(_) => Vec::new(),
+            Self::Equals(_) | Self::Pattern(_) | Self::Unmistakable(_) => Vec::new(),
             Self::Fuzzy(fuzzy) => fuzzy.locate(text),
             Self::Phrases(test) => test.locate(text),
             Self::InFragment(fragmenting, test) => {

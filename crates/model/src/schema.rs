@@ -369,10 +369,11 @@ impl Schema {
         *attribute = Attribute { dropped: true, filterable: false, ..nameless };
     }
 
-    /// The same for a vector. Until the first upsert, none of it need be kept.
+    /// A vector keeps its name, so that writers who still send it can be told. Until the first upsert,
+    /// none of it need be kept.
     pub fn drop_vector(&mut self, id: VectorId) {
         let vector = &mut self.vectors[usize::from(id.0)];
-        (vector.name, vector.recall_target, vector.dropped) = (String::new(), None, true);
+        (vector.recall_target, vector.dropped) = (None, true);
         if let Some(presence) = vector.presence {
             self.drop_attribute(presence);
         }

@@ -13,6 +13,8 @@ use crate::{Curve, MAX_SCORE, Number};
 pub struct Worth {
     value: Number,
     is_long: bool,
+    /// If so it stays at its bound, where the query that returns it is refused.
+    has_overflowed: bool,
     /// The long values that curves were taken of, negated under a `Decay`. A curve is worked out in
     /// floats, so this orders the rows that it gives one height.
     lean: Number,
@@ -20,7 +22,7 @@ pub struct Worth {
 
 impl From<f64> for Worth {
     fn from(value: f64) -> Self {
-        Self { value: value.into(), is_long: false, lean: 0.0.into() }
+        Self { value: value.into(), is_long: false, has_overflowed: false, lean: 0.0.into() }
     }
 }
 
@@ -66,6 +68,9 @@ impl Worth {
     /// The sum of `parts`.
     pub fn sum(parts: impl Iterator<Item = Self>) -> Self {
         parts.fold(0.0.into(), |sum: Self, part| {
+            if sum.has_overflowed || part.has_overflowed {
+                return Self::max([sum, part].into_iter().filter(|it| it.has_overflowed));
+            }
             if sum.is_plain() && part.is_plain() {
                 return Self::from(sum.to_f64() + part.to_f64()).clamped();
             }
@@ -81,6 +86,9 @@ impl Worth {
 
     /// Its product with `weight`, which is not negative.
     pub fn times(self, weight: f64) -> Self {
+        if self.has_overflowed && weight != 0.0 {
+            return self;
+        }
         if self.is_plain() || weight == 0.0 {
             return Self::from(weight * self.to_f64()).clamped();
         }
@@ -101,7 +109,8 @@ impl Worth {
     /// rounds to the bound is cut too, or its last digits would put it above greater ones that were cut.
     pub fn clamped(self) -> Self {
         if self.to_f64().abs() >= MAX_SCORE {
-            return Self { value: bounded(self.value), lean: 0.0.into(), ..self };
+            let has_overflowed = self.has_overflowed || self.to_f64().is_infinite();
+            return Self { value: bounded(self.value), has_overflowed, lean: 0.0.into(), ..self };
         }
         self
     }
@@ -109,7 +118,7 @@ impl Worth {
     fn new(value: Number, is_long: bool, lean: Number) -> Self {
         // Adding zero turns -0 into +0, so that scores order as their bits do.
         let value = if is_long { value.plus(0.0.into()) } else { (value.to_f64() + 0.0).into() };
-        Self { value, is_long, lean: bounded(lean) }.clamped()
+        Self { value, is_long, has_overflowed: false, lean: bounded(lean) }.clamped()
     }
 }
 

@@ -57,5 +57,6 @@ mod text_edges;
 mod text_index;
 mod tool;
 mod upgrade;
+mod value_edges;
 mod verify;
 mod versions;

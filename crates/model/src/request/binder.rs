@@ -56,7 +56,7 @@ impl<'a> Binder<'a> {
         bound
     }
 
-    /// What surely matches, and also what possibly does, if a row's time can be too close to tell.
+    /// What surely matches, and also what possibly does, if a row's time or initials can be too close to tell.
     pub fn surely_and_possibly<T>(
         &self,
         bind: impl Fn() -> Result<T, Error>,

@@ -52,10 +52,9 @@ impl Expression {
                 name,
                 operator @ (Operator::Eq | Operator::NotEq),
                 Operand::Literal(Literal::Null),
-            ) if let Some(presence) =
-                binder.schema.vector_named(name).and_then(|it| it.1.presence) =>
-            {
-                operator.filter(Field::Attribute(presence), Vec::new())
+            ) if let Some((_, vector)) = binder.schema.vector_named(name) => {
+                // Unless it is nullable, every row has it, as it has an id.
+                operator.filter(vector.presence.map_or(Field::Id, Field::Attribute), Vec::new())
             }
             Self::Compare(
                 name,
@@ -186,8 +185,10 @@ impl<'a> Comparison<'a> {
         if self.field_type.element != element || !literal.has_fine_time() {
             return None;
         }
-        let times =
-            literal.to_elements(element).or_else(|| Some(vec![literal.to_scalar(element)?]));
+        let all =
+            if let Literal::List(all) = literal { all } else { std::slice::from_ref(literal) };
+        let fine = all.iter().filter(|time| time.has_fine_time());
+        let times: Option<_> = fine.map(|time| time.to_scalar(element)).collect();
         Some(Operator::In.filter(self.field, times?))
     }
 
@@ -217,14 +218,16 @@ impl<'a> Comparison<'a> {
         if !shape_fits || source_type.element != self.field_type.element && !has_no_element {
             return Err(self.mismatch(format!("`{name}`, which is {source_type}")));
         }
-        let column = incoming.and_then(|table| table.find(name));
-        let is_cut = source_type.element == ScalarType::Datetime
-            && column.is_some_and(|it| it.values().any(Literal::has_fine_time));
+        let timed = incoming.filter(|_| source_type.element == ScalarType::Datetime);
+        let cut = timed.map_or(Vec::new(), |table| table.ids_with_fine_time(name, schema.id));
+        let is_cut = !cut.is_empty();
         let [condition, ties] = [self.operator, Operator::In].map(|operator| Condition::Incoming {
             field: self.field,
             operator,
             source,
         });
+        let ties =
+            Condition::And(vec![Condition::Stored(Operator::In.filter(Field::Id, cut)), ties]);
         Ok(match is_cut {
             false => condition,
             true if binder.lets_ties_pass() => Condition::Or(vec![condition, ties]),

@@ -45,6 +45,7 @@ impl JointSchema {
         schemas.sort_by_key(|(name, schema)| (schema.unsettled, schema.untyped_id, *name));
         let (first, schema) = schemas[0];
         let mut joint = Self { schema: schema.clone(), clashes: Vec::new() };
+        let dropped = schema.attributes.iter().filter(|it| it.dropped).count();
         for &(name, other) in &schemas[1..] {
             if other.id != schema.id && !other.untyped_id {
                 let (ours, theirs) = (schema.id, other.id);
@@ -53,7 +54,7 @@ impl JointSchema {
             other.live_attributes().for_each(|(_, it)| joint.add_attribute(name, it));
             let has_metric = other.metric().is_some();
             other.live_vectors().for_each(|(_, it)| joint.add_vector(name, it, has_metric));
-            if joint.schema.attributes.len() > MAX_ATTRIBUTES_EVER
+            if joint.schema.attributes.len() - dropped > MAX_ATTRIBUTES_EVER
                 || joint.schema.vectors.len() > MAX_JOINT_VECTORS
             {
                 refuse!(

@@ -58,6 +58,8 @@ pub const MAX_HIGHLIGHTS: usize = 8;
 pub const MAX_ATTRIBUTES_EVER: usize = 4 * MAX_ATTRIBUTES;
 /// The same for vectors.
 pub const MAX_VECTORS_EVER: usize = 4 * MAX_VECTORS;
+/// Of those, so that two writers who add and drop one name in turn cannot use them all up.
+pub const MAX_VECTORS_OF_ONE_NAME: usize = MAX_VECTORS_EVER / 4;
 /// Phrases in a `ContainsNear`.
 pub const MAX_NEAR_PHRASES: usize = crate::text::MAX_OPERANDS;
 /// The alternatives that may stand in the place of one of them.

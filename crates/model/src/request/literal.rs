@@ -255,9 +255,19 @@ fn cut_datetime(text: &str) -> Option<(i64, bool)> {
     }
     let local = pieces.date().to_datetime(pieces.time().unwrap_or_default());
     let offset_ms = pieces.to_numeric_offset().map_or(0, |offset| offset.seconds()) * 1000;
-    let local_ns = local.duration_since(UNIX_EPOCH).as_nanos();
+    let mut local_ns = local.duration_since(UNIX_EPOCH).as_nanos();
+    if local.second() == 59 && is_leap_second(text) {
+        // The library reads it as the second before, but it follows all of that.
+        local_ns += i128::from(999_999_999 - local.subsec_nanosecond());
+    }
     let milliseconds = i64::try_from(local_ns.div_euclid(1_000_000)).ok()? - i64::from(offset_ms);
     DATETIME_RANGE_MS.contains(&milliseconds).then_some((milliseconds, local_ns % 1_000_000 != 0))
+}
+
+/// Whether the seconds are 60, in a valid time that has seconds.
+fn is_leap_second(text: &str) -> bool {
+    let time = text.split_once(['T', 't', ' ']).map_or("", |(_, time)| time);
+    time.bytes().filter(u8::is_ascii_digit).nth(4) == Some(b'6')
 }
 
 /// Milliseconds since 1970 as the API writes them: `2024-03-02T00:00:00.000000000Z`.

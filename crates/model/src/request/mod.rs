@@ -12,6 +12,7 @@ mod expression;
 mod joint;
 pub mod limits;
 mod literal;
+mod overflow;
 mod pattern;
 mod query;
 mod row_text;

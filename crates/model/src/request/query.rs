@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::aggregate::bind_aggregates;
 use super::binder::{Binder, Purpose, filterable_field, find_field};
+use super::settling::check_same_metric;
 use super::{
     AggregateRequest, ComputeRequest, Expression, GroupRequest, Literal, PerGroup, ScoreRequest,
     excerpt,
@@ -159,12 +160,24 @@ impl Subquery {
         self.bind_with(&Binder::new(schema, Purpose::Query))
     }
 
+    /// Only the vectors of a [joint](super::JointSchema) schema can differ in their metrics.
+    fn check_metric(&self, schema: &Schema) -> Result<(), Error> {
+        let searched = match &self.output {
+            OutputRequest::Rows { rank_by: RankBy::Nearest { name, .. }, .. } => {
+                schema.vector_named(name)
+            }
+            _ => schema.live_vectors().find(|(_, it)| Some(it.metric) == self.metric),
+        };
+        let own = schema.metric().map(|usual| searched.map_or(usual, |(_, it)| it.metric));
+        check_same_metric(own, self.metric)
+    }
+
     fn bind_with(&self, binder: &Binder) -> Result<Query, Error> {
         let schema = binder.schema;
         if self.metric.is_some() && schema.vectors.is_empty() && !schema.unsettled {
             refuse!("`distance_metric`: the namespace has no vectors");
         }
-        schema.check_metric(self.metric)?;
+        self.check_metric(schema)?;
         let output = match &self.output {
             OutputRequest::Rows { rank_by, offset, limit, attributes, per, after, computed } => {
                 let mut ranking = rank_by.bind(binder)?;

@@ -5,26 +5,31 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use freshet_governor::{Scratch, spend};
 
 use super::limits::{MAX_ARRAY_ELEMENTS, MAX_ROW_TEXT_BYTES, MAX_ROW_WORDS};
-use crate::text::{Analysis, Tokenizer};
+use crate::text::{Analysis, MAX_JOINS, Tokenizer};
 use crate::{Document, Error};
 
 /// Many different words take four bytes each at least, so a shorter text cannot have too many.
 const UNCOUNTED_BYTES: usize = 4 * MAX_ROW_WORDS;
+/// A spaced letter takes two bytes and starts seven joins, so a shorter text cannot have too many.
+const UNJOINED_BYTES: usize = MAX_JOINS / 4;
 /// Hashes are collected up to this many, and then their repeats are removed.
 const MAX_HASHES: usize = MAX_ROW_WORDS * 3 / 2;
 /// A word that is still in a table of this many recent ones is not collected again, which spares most sorting.
 const RECENT_HASHES: usize = 1 << 16;
 const SORTING_NANOS_PER_HASH: u64 = 30;
 
-/// Checks a row against [`MAX_ROW_TEXT_BYTES`] and [`MAX_ROW_WORDS`].
+/// Checks a row against [`MAX_ROW_TEXT_BYTES`], [`MAX_ROW_WORDS`] and [`MAX_JOINS`].
 pub fn check_row_text(row: &Document) -> Result<(), Error> {
     let bytes: usize = row.attributes.iter().flat_map(|(_, it)| it.texts()).map(str::len).sum();
     // Other options only drop words, or make them alike.
     let tokenizers = [Tokenizer::WordV4, Tokenizer::Legal, Tokenizer::Whitespace];
+    let (legal, mut values) = (Analysis::unfiltered(Tokenizer::Legal), row.attributes.iter());
     let (limit, what) = if bytes > MAX_ROW_TEXT_BYTES {
         (MAX_ROW_TEXT_BYTES, "bytes")
     } else if bytes > UNCOUNTED_BYTES && tokenizers.into_iter().any(|it| has_too_many(row, it)) {
         (MAX_ROW_WORDS, "different words")
+    } else if bytes > UNJOINED_BYTES && values.any(|(_, it)| legal.has_too_many_joins(it.texts())) {
+        (MAX_JOINS, "ways to join spaced letters, such as `U. S. C.`")
     } else {
         return Ok(());
     };

@@ -4,7 +4,9 @@
 
 use std::sync::Arc;
 
-use super::limits::{MAX_ATTRIBUTES, MAX_ATTRIBUTES_EVER, MAX_VECTORS, MAX_VECTORS_EVER};
+use super::limits::{
+    MAX_ATTRIBUTES, MAX_ATTRIBUTES_EVER, MAX_VECTORS, MAX_VECTORS_EVER, MAX_VECTORS_OF_ONE_NAME,
+};
 use super::settling::STAND_IN_METRIC;
 use super::table::Column;
 use super::{Declaration, DeclaredType, Literal, Operations, VECTOR};
@@ -57,6 +59,9 @@ impl Operations {
             }
             if name == VECTOR && column.values().next().is_some() {
                 return Err(late_vector(name));
+            }
+            if times_dropped(&schema, name) > 0 && column.values().next().is_some() {
+                refuse!("the vector `{name}` was dropped: leave it out, or declare it in `schema`");
             }
             if let Some(value_type) = self.infer(name) {
                 add_attribute(&mut schema, name, value_type)?;
@@ -143,6 +148,9 @@ impl Operations {
         }
         if schema.vectors.len() == MAX_VECTORS_EVER {
             refuse!("cannot add `{name}`: with dropped ones, there are {MAX_VECTORS_EVER} vectors");
+        }
+        if times_dropped(schema, name) >= MAX_VECTORS_OF_ONE_NAME {
+            refuse!("cannot add `{name}`: it was dropped {MAX_VECTORS_OF_ONE_NAME} times");
         }
         if schema.live_vectors().count() == MAX_VECTORS {
             refuse!("cannot add `{name}`: a namespace may have at most {MAX_VECTORS} vectors");
@@ -277,6 +285,10 @@ fn drop_attribute(schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {
         Arc::make_mut(schema).drop_vector(id);
     }
     Ok(())
+}
+
+fn times_dropped(schema: &Schema, vector: &str) -> usize {
+    schema.vectors.iter().filter(|it| it.dropped && it.name == vector).count()
 }
 
 fn late_vector(name: &str) -> Error {

@@ -4,7 +4,7 @@ use super::binder::{Binder, find_field};
 use super::limits::MAX_SCORED_ATTRIBUTES;
 use super::text::{Keywords, TextField};
 use super::{Expression, Literal, excerpt};
-use crate::{Curve, Error, Field, ScalarType, Score, ValueType, refuse};
+use crate::{Curve, Error, Field, MAX_SCORE, Measure, ScalarType, Score, ValueType, refuse};
 
 /// A [`Score`] that names its attributes. Its size is within the limits, and no number is negative.
 #[derive(Clone, Debug)]
@@ -47,6 +47,16 @@ impl ScoreRequest {
         Ok(score)
     }
 
+    /// Whether `result` stands for a value of it that is too great to be shown.
+    pub(super) fn has_overflowed(&self, result: Measure) -> bool {
+        match self {
+            Self::Attribute(_) => false,
+            Self::Constant(value) => *value > result.to_f64() && is_greatest(result),
+            Self::Max(parts) => parts.iter().any(|part| part.has_overflowed(result)),
+            _ => is_greatest(result),
+        }
+    }
+
     fn bind_part(&self, binder: &Binder) -> Result<Score, Error> {
         let all = |parts: &[Self]| -> Result<_, Error> {
             parts.iter().map(|part| part.bind_part(binder)).collect()
@@ -79,6 +89,13 @@ impl ScoreRequest {
                 Score::Distance(field, origin)
             }
         })
+    }
+}
+
+fn is_greatest(score: Measure) -> bool {
+    match score {
+        Measure::Single(score) => score >= f32::MAX,
+        Measure::Double(score) => score >= MAX_SCORE,
     }
 }
 

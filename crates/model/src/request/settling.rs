@@ -105,11 +105,15 @@ impl Schema {
     }
 
     pub(super) fn check_metric(&self, given: Option<Metric>) -> Result<(), Error> {
-        match self.metric().zip(given) {
-            Some((own, given)) if own != given => {
-                refuse!("`distance_metric` must be the namespace's, which is {}", own.name())
-            }
-            _ => Ok(()),
+        check_same_metric(self.metric(), given)
+    }
+}
+
+pub(super) fn check_same_metric(own: Option<Metric>, given: Option<Metric>) -> Result<(), Error> {
+    match own.zip(given) {
+        Some((own, given)) if own != given => {
+            refuse!("`distance_metric` must be the namespace's, which is {}", own.name())
         }
+        _ => Ok(()),
     }
 }

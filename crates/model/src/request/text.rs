@@ -62,30 +62,24 @@ pub enum Reach {
 pub(super) struct TextField<'a> {
     name: &'a str,
     context: &'static str,
-    purpose: Purpose,
-    may_match_nothing: bool,
+    binder: &'a Binder<'a>,
     pub attribute: AttributeId,
     pub options: TextOptions,
     pub analysis: Analysis,
 }
 
 impl<'a> TextField<'a> {
-    pub fn find(binder: &Binder<'_>, name: &'a str, context: &'static str) -> Result<Self, Error> {
-        let Binder { schema, purpose, .. } = *binder;
-        let found = schema.attribute(binder.resolve(name)).map(|(id, it)| (id, it.text_options()));
+    pub fn find(
+        binder: &'a Binder<'a>,
+        name: &'a str,
+        context: &'static str,
+    ) -> Result<Self, Error> {
+        let found =
+            binder.schema.attribute(binder.resolve(name)).map(|(id, it)| (id, it.text_options()));
         let problem = match found {
             Some((attribute, Some(options))) => {
                 let analysis = options.analysis();
-                let may_match_nothing = binder.may_match_nothing();
-                return Ok(Self {
-                    name,
-                    context,
-                    purpose,
-                    may_match_nothing,
-                    attribute,
-                    options,
-                    analysis,
-                });
+                return Ok(Self { name, context, binder, attribute, options, analysis });
             }
             None if name != "id" && schema.vector_named(name).is_none() => {
                 "attribute not found in schema"
@@ -216,9 +210,9 @@ impl<'a> TextField<'a> {
     fn analyse_whole(&self, text: &Literal, last_as_prefix: bool) -> Result<QueryText, Error> {
         let (name, analysed) = (self.name, self.analyse(text, last_as_prefix)?);
         self.check_length(text, &analysed)?;
-        if self.purpose != Purpose::Write {
+        if self.binder.purpose != Purpose::Write {
             let is_blank = as_str(text).is_none_or(|it| it.trim().is_empty());
-            if !self.may_match_nothing && !is_blank && analysed.token_count() == 0 {
+            if !self.binder.may_match_nothing() && !is_blank && analysed.token_count() == 0 {
                 refuse!("`Not` cannot leave rows out by `{name}`: {text} has no tokens");
             }
             return Ok(analysed);
@@ -235,7 +229,7 @@ impl<'a> TextField<'a> {
 
     fn check_length(&self, text: &Literal, analysed: &QueryText) -> Result<(), Error> {
         if analysed.has_long_word {
-            let request = if self.purpose == Purpose::Write { "write" } else { "query" };
+            let request = if self.binder.purpose == Purpose::Write { "write" } else { "query" };
             refuse!(
                 "a {request} cannot be filtered by `{}`: {text} has a word longer than \
                  `max_token_length`, so it is not indexed. Raise that option to search for it",
@@ -251,7 +245,14 @@ impl<'a> TextField<'a> {
             return Ok(Filter::Or(Vec::new()));
         }
         self.check_sigmas(test.terms.iter().chain(&test.prefixes))?;
-        Ok(Filter::Tokens(self.attribute, Arc::new(test)))
+        let is_doubtful = self.binder.purpose == Purpose::Write && test.may_match_by_chance();
+        let test = Arc::new(test);
+        let tokens = Filter::Tokens(self.attribute, test.clone());
+        if !is_doubtful || self.binder.lets_ties_pass() {
+            return Ok(tokens);
+        }
+        let sure = Arc::new(ValueTest::Unmistakable(test));
+        Ok(Filter::And(vec![tokens, Filter::Value(Field::Attribute(self.attribute), sure)]))
     }
 
     /// Bounds the [spellings](Analysis::spellings) of `terms` that an index is asked for.

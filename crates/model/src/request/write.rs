@@ -327,7 +327,7 @@ fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> 
 
 fn bind_patches(table: &Table, rows: usize, schema: &Schema) -> Result<Vec<Patch>, Error> {
     let is_nullable = |name| schema.vector_named(name).is_some_and(|(_, it)| it.presence.is_some());
-    let mut vectors = schema.vectors.iter().map(|vector| vector.name.as_str()).chain([VECTOR]);
+    let mut vectors = schema.live_vectors().map(|(_, vector)| vector.name.as_str()).chain([VECTOR]);
     if let Some(vector) = vectors.find(|name| table.find(name).is_some() && !is_nullable(name)) {
         refuse!(
             "a patch cannot change the vector `{vector}`, which is not `nullable`: upsert the whole document"

@@ -6,7 +6,8 @@ use std::ops::Range;
 
 use freshet_governor::Scratch;
 
-use super::analysis::Analysis;
+use super::analysis::{Analysis, Tokenizer};
+use super::initials::{Initials, MAX_CHANCE_LETTERS};
 use super::phrase::{Phrase, Place};
 use super::places::{PLACE_BYTES, bytes_of, covered, places_of};
 use super::proximity::Proximity;
@@ -67,6 +68,30 @@ impl TokenTest {
         self.holds(&self.places(&elements, &mut memory))
     }
 
+    /// Whether letters that are only neighbours could be read as one of its terms.
+    pub(crate) fn may_match_by_chance(&self) -> bool {
+        let is_short = |term: &String| {
+            (2..=MAX_CHANCE_LETTERS).contains(&term.chars().count())
+                && term.chars().all(char::is_alphabetic)
+        };
+        self.analysis.tokenizer == Tokenizer::Legal
+            && self.terms.iter().chain(&self.prefixes).any(is_short)
+    }
+
+    /// Whether the text made of `elements` passes without any such reading.
+    pub(crate) fn surely_matches<'a>(&self, elements: impl IntoIterator<Item = &'a str>) -> bool {
+        let (elements, mut memory) = (Vec::from_iter(elements), Scratch::default());
+        let mut places = self.places(&elements, &mut memory);
+        if places.iter().flatten().any(|place| place.spans != Spans::ONE) {
+            let initials = Initials::new(&self.analysis, &elements, &mut memory);
+            for places in &mut places {
+                places.iter_mut().for_each(|place| place.spans = initials.sure_spans(*place));
+                places.retain(|place| place.spans.0 != 0);
+            }
+        }
+        self.holds(&places)
+    }
+
     fn holds(&self, places: &[Vec<Place>]) -> bool {
         let mut found = places.iter().map(|places| !places.is_empty());
         match &self.rule {
@@ -92,9 +117,18 @@ impl TokenTest {
     pub fn locate(&self, text: &str) -> Vec<Range<usize>> {
         let mut memory = Scratch::default();
         let places = &self.places(&[text], &mut memory);
-        if !self.holds(places) {
-            return Vec::new();
+        if self.holds(places) { self.bytes_at(places, text) } else { Vec::new() }
+    }
+
+    /// The same for one element of an array that passes, perhaps only with the words of its others.
+    pub fn locate_in_element(&self, text: &str) -> Vec<Range<usize>> {
+        match self.rule {
+            TokenRule::Near(_) => self.locate(text),
+            _ => self.bytes_at(&self.places(&[text], &mut Scratch::default()), text),
         }
+    }
+
+    fn bytes_at(&self, places: &[Vec<Place>], text: &str) -> Vec<Range<usize>> {
         let mut phrases = self.phrases();
         if phrases.is_empty() {
             return bytes_of(&self.analysis, text, covered(places));

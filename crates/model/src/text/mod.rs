@@ -10,6 +10,7 @@ mod counting;
 mod earlier;
 mod filters;
 mod fragments;
+mod initials;
 mod language;
 mod legal;
 mod matching;
@@ -37,7 +38,7 @@ pub use self::pattern::{Fuzzy, Pattern};
 pub use self::phrase::{Phrase, Place, Step};
 pub use self::proximity::{MAX_OPERANDS, Proximity};
 pub(crate) use self::query::{Ends, QueryText};
-pub use self::tokens::{Position, Role, Spans, Token};
+pub use self::tokens::{MAX_JOINS, Position, Role, Spans, Token};
 pub use self::trigrams::{Required, Trigram, trigrams};
 
 #[cfg(test)]

@@ -12,18 +12,18 @@ use super::analysis::{Analysis, Tokenizer};
 use super::filters::{token_in, token_of};
 use super::language::Language;
 use super::legal::{self, PlainText};
-use super::words::{Word, join, split_at_boundaries};
+use super::words::{MAX_SPAN, Word, join, split_at_boundaries};
 
 /// Where a token is. The high half counts an array's elements, and the low half the words in one,
 /// dropped words included. So words of different elements are never near each other.
 pub type Position = u64;
 
-const ELEMENT_SHIFT: u32 = 32;
+pub(super) const ELEMENT_SHIFT: u32 = 32;
 const ANALYSED_BYTE_NANOS: u64 = 10;
 const READING_NANOS: u64 = 300;
 /// The most tokens of one value that join words. Each may be a term of its own, and a row cannot be
-/// split among an indexer's jobs.
-const MAX_JOINS: usize = 500_000;
+/// split among an indexer's jobs. So a write with more is refused.
+pub const MAX_JOINS: usize = 500_000;
 
 /// The numbers of words that a token stands for. `I. R. S.` has the stem `ir` for two and for three.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +97,19 @@ impl Analysis {
             }
             self.read_run(words, &mut buffers, |token| found(Token { position, ..token }));
         });
+    }
+
+    /// Whether a value with these `elements` has over [`MAX_JOINS`], and so would lack the rest.
+    pub(crate) fn has_too_many_joins<'a>(&self, elements: impl Iterator<Item = &'a str>) -> bool {
+        let elements = Vec::from_iter(elements);
+        // Each open gap has such a byte, and starts only a few joins. That clears most texts quickly.
+        let bytes = elements.iter().flat_map(|text| text.bytes());
+        if bytes.filter(|byte| !byte.is_ascii_alphanumeric()).count() * MAX_SPAN <= MAX_JOINS {
+            return false;
+        }
+        let mut joins = 0;
+        self.split(elements, |words, _| joins += words.len() - 1);
+        joins > MAX_JOINS
     }
 
     /// Calls `found` with each distinct token that starts at the first of `words`, which have open gaps
@@ -215,7 +228,7 @@ impl Analysis {
     }
 
     /// `visit` also gets the bytes of `text` that the first word came from, if it is `with_sources`.
-    fn split_text(
+    pub(super) fn split_text(
         &self,
         text: &str,
         with_sources: bool,

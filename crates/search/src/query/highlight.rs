@@ -10,6 +10,7 @@ use freshet_model::{
 
 use super::scored::DocumentScorer;
 use super::snippet::snippet;
+use super::spanning::{Spanning, without_overlap};
 
 /// What the two ends of a match take in the map that converts them.
 const RECOUNTED_MATCH_BYTES: u64 = 256;
@@ -32,12 +33,16 @@ pub(super) fn highlight(
     let mut alone =
         Document { id: document.id.clone(), vectors: Vectors::NONE, attributes: Vec::new() };
     let (mut found, mut memory) = (Vec::new(), Scratch::default());
-    for (element, text) in texts.iter().enumerate() {
-        for bytes in request.options.fragmenting.divide(text, &request.analysis, &mut memory) {
+    let divide = |text| request.options.fragmenting.divide(text, &request.analysis, &mut memory);
+    let divided = Vec::from_iter(texts.iter().copied().map(divide));
+    let spanning = Spanning::new(&request.score, document, &texts, &divided);
+    let has_spanning = !spanning.is_empty() && scorer.score(document).to_f64() > 0.0;
+    for (element, (text, fragments)) in texts.iter().zip(divided).enumerate() {
+        for bytes in fragments {
             let fragment = Value::Scalar(Scalar::String(text[bytes.clone()].into()));
             alone.attributes = vec![(request.attribute, fragment)];
             let score = scorer.score(&alone).to_f64();
-            if score > 0.0 {
+            if score > 0.0 || has_spanning && spanning.within(element, &bytes).next().is_some() {
                 memory.grow(2 * size_of::<Found>() as u64);
                 found.push(Found { score, element, bytes });
             }
@@ -52,8 +57,14 @@ pub(super) fn highlight(
         let text = &texts[*element][bytes.clone()];
         let HighlightOptions { offsets, max_chars, .. } = request.options;
         let needs_matches = offsets.is_some() || max_chars.is_some_and(|most| text.len() > most);
-        let mut found = if needs_matches { matches(&request.score, text) } else { Vec::new() };
-        let kept = max_chars.map_or(0..text.len(), |most| snippet(text, &found, most));
+        let shared = spanning.within(*element, bytes);
+        let mut found = if needs_matches {
+            matches(&request.score, text, shared.collect())
+        } else {
+            Vec::new()
+        };
+        let kept =
+            max_chars.map_or(0..text.len(), |most| snippet(text, &request.analysis, &found, most));
         found.retain(|it| it.start < kept.end && kept.start < it.end);
         let place = |it: Range<usize>| {
             bytes.start + it.start.max(kept.start)..bytes.start + it.end.min(kept.end)
@@ -72,9 +83,9 @@ pub(super) fn highlight(
     fragments
 }
 
-/// The bytes of `fragment` that `score` looks for, ascending and without overlap.
-fn matches(score: &Score, fragment: &str) -> Vec<Range<usize>> {
-    let (mut found, mut memory) = (Vec::new(), Scratch::default());
+/// The bytes of `fragment` that `score` looks for, with those `found` already.
+fn matches(score: &Score, fragment: &str, mut found: Vec<Range<usize>>) -> Vec<Range<usize>> {
+    let mut memory = Scratch::default();
     for leaf in score.leaves() {
         let before = found.len();
         match leaf {
@@ -85,17 +96,7 @@ fn matches(score: &Score, fragment: &str) -> Vec<Range<usize>> {
         // Hundreds of leaves may each find every word, and a list that grows is copied.
         memory.grow(2 * size_of_val(&found[before..]) as u64);
     }
-    found.sort_unstable_by_key(|bytes| bytes.start);
-    found.dedup_by(|next, kept| {
-        let overlaps = next.start < kept.end;
-        if overlaps {
-            kept.end = kept.end.max(next.end);
-        }
-        overlaps
-    });
-    hold(size_of_val(&found[..]) as u64);
-    found.shrink_to_fit();
-    found
+    without_overlap(found)
 }
 
 /// Turns offsets in bytes into the units that `count` counts, in one pass over each text.

@@ -22,6 +22,7 @@ mod rows;
 mod scope;
 mod scored;
 mod snippet;
+mod spanning;
 mod staged;
 mod total;
 mod totals;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use freshet_governor::{Scratch, spend};
+use freshet_model::text::{Analysis, Role};
 
 /// Roughly what a match takes to be counted, and in the count.
 const MATCH_NANOS: u64 = 200;
@@ -12,9 +13,14 @@ const MATCH_BYTES: u64 = 64;
 
 /// The bytes of at most `max_chars` code points of `text`, whose `matches` ascend and do not overlap.
 /// They begin and end between words where they can, and are trimmed of white space.
-pub(super) fn snippet(text: &str, matches: &[Range<usize>], max_chars: usize) -> Range<usize> {
+pub(super) fn snippet(
+    text: &str,
+    analysis: &Analysis,
+    matches: &[Range<usize>],
+    max_chars: usize,
+) -> Range<usize> {
     spend(text.len() as u64 + matches.len() as u64 * MATCH_NANOS);
-    let run = best_run(text, matches, max_chars);
+    let run = best_run(text, analysis, matches, max_chars);
     let run = run.start..run.end.min(forward(text, run.start, max_chars));
     // Half of the room goes to each side, and what one side cannot use to the other.
     let room = max_chars - text[run.clone()].chars().count();
@@ -36,7 +42,12 @@ pub(super) fn snippet(text: &str, matches: &[Range<usize>], max_chars: usize) ->
 
 /// Of the runs of `matches` that fit, the first with the most different words, and then the most
 /// matches. One match is a run even if it does not fit.
-fn best_run(text: &str, matches: &[Range<usize>], max_chars: usize) -> Range<usize> {
+fn best_run(
+    text: &str,
+    analysis: &Analysis,
+    matches: &[Range<usize>],
+    max_chars: usize,
+) -> Range<usize> {
     let mut memory = Scratch::default();
     memory.grow(matches.len() as u64 * MATCH_BYTES);
     let (mut last_byte, mut chars) = (0, 0);
@@ -47,12 +58,20 @@ fn best_run(text: &str, matches: &[Range<usize>], max_chars: usize) -> Range<usi
     let spans = Vec::from_iter(matches.iter().map(|it| chars_at(it.start)..chars_at(it.end)));
     // For each word of the run, its last match.
     let (mut first, mut words) = (0, BTreeMap::new());
-    let word = |index: usize| &text[matches[index].clone()];
+    let word = |index: usize| {
+        // All its spellings have the same tokens, once those are joined.
+        let mut tokens = String::new();
+        analysis.tokenize([&text[matches[index].clone()]], |token| {
+            tokens.extend((token.role == Role::Word).then_some(token.text));
+        });
+        tokens
+    };
     let runs = (0..matches.len()).map(|last| {
         words.insert(word(last), last);
         while first < last && spans[last].end - spans[first].start > max_chars {
-            if words[word(first)] == first {
-                words.remove(word(first));
+            let leaving = word(first);
+            if words[&leaving] == first {
+                words.remove(&leaving);
             }
             first += 1;
         }

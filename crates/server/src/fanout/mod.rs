@@ -128,6 +128,7 @@ async fn answer(
         }
         (None, _) => merging::outcome_of_nothing(&plan.request),
     };
+    plan.request.check_range(&outcome.answers)?;
 
     let stages = *plan.stages.lock();
     let id_labels = plan.template.lists_ids.then(|| IdLabels::of(&plan.request));

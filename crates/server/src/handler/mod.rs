@@ -237,6 +237,7 @@ impl Owner {
         } else {
             self.namespaces.query(call, query).await?
         };
+        query.check_range(&outcome.answers)?;
         let (now, id_labels) =
             (self.host.now(), work.request.lists_ids.then(|| IdLabels::of(query)));
         let (execution, stages) = (now - work.began, account.stages(now));

@@ -1,0 +1,109 @@
+//! Values at the edge of what their type holds, and schemas that differ or have changed.
+
+use serde_json::{Value, json};
+
+use crate::fixture::Cluster;
+
+async fn write(cluster: &Cluster, name: &str, body: Value) -> u16 {
+    cluster.client(0).write(name, &body).await.unwrap().status
+}
+
+/// The ids that a query of all namespaces finds.
+async fn across(cluster: &Cluster, mut query: Value) -> Value {
+    (query["prefix"], query["top_k"]) = ("m".into(), 9.into());
+    let reply = cluster.client(0).send("POST", "/v2/query", query.to_string()).await.unwrap();
+    reply.ok().unwrap()["rows"].as_array().unwrap().iter().map(|row| row["id"].clone()).collect()
+}
+
+#[tokio::test]
+async fn a_sum_or_a_score_that_overflows_is_refused() {
+    let cluster = Cluster::start(1, &[]).await;
+    let rows = json!([{"id": 1, "x": f64::MAX}, {"id": 2, "x": 1e308}]);
+    assert_eq!(write(&cluster, "m", json!({"upsert_rows": rows})).await, 200);
+    let value = json!(["Max", [0, ["Attribute", "x"]]]);
+    let tenfold = json!(["Product", 10, value]);
+    for (status, mut query) in [
+        (400, json!({"aggregate_by": {"sum": ["Sum", "x"]}})),
+        (200, json!({"aggregate_by": {"sum": ["Sum", "x"]}, "group_by": ["id"]})),
+        (200, json!({"top_k": 2, "rank_by": value})),
+        (400, json!({"top_k": 2, "rank_by": tenfold})),
+        (400, json!({"top_k": 2, "rank_by": ["Product", 0.01, tenfold]})),
+        (400, json!({"top_k": 2, "rank_by": ["Product", 1e39, ["id", "Eq", 1]]})),
+        (400, json!({"top_k": 2, "compute_attributes": {"y": tenfold}})),
+    ] {
+        assert_eq!(cluster.client(0).query("m", &query).await.unwrap().status, status, "{query}");
+        query["prefix"] = "m".into();
+        let reply = cluster.client(0).send("POST", "/v2/query", query.to_string()).await.unwrap();
+        assert_eq!(reply.status, status, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn a_leap_second_follows_the_second_before_it() {
+    let cluster = Cluster::start(1, &[]).await;
+    let rows = json!({"id": [1, 2], "at": ["2016-12-31T23:59:59.5Z", "2017-01-01T00:00:00Z"]});
+    let first = json!({"upsert_columns": rows, "schema": {"at": "datetime"}});
+    assert_eq!(write(&cluster, "m", first).await, 200);
+    let delete = json!({"delete_by_filter": ["at", "Gte", "2016-12-31T23:59:60Z"]});
+    assert_eq!(write(&cluster, "m", delete).await, 200);
+    assert_eq!(across(&cluster, json!({})).await, json!([1]));
+}
+
+#[tokio::test]
+async fn only_a_fine_time_is_too_close_to_tell() {
+    let cluster = Cluster::start(1, &[]).await;
+    let [whole, close, later] =
+        ["00", "00.000001", "09.000001"].map(|it| format!("2020-01-01T00:00:{it}Z"));
+    let upsert = |times: [&String; 2]| {
+        let condition = json!(["at", "Lt", {"$ref_new": "at"}]);
+        let rows = json!({"id": [1, 2], "at": times});
+        json!({"upsert_columns": rows, "schema": {"at": "datetime"}, "upsert_condition": condition})
+    };
+    assert_eq!(write(&cluster, "m", upsert([&whole, &whole])).await, 200);
+    assert_eq!(write(&cluster, "m", upsert([&whole, &close])).await, 400);
+    assert_eq!(write(&cluster, "m", upsert([&whole, &later])).await, 200);
+    let delete = json!({"delete_by_filter": ["at", "In", [whole, "2021-01-01T00:00:00.000001Z"]]});
+    assert_eq!(write(&cluster, "m", delete).await, 200);
+    assert_eq!(across(&cluster, json!({})).await, json!([2]));
+}
+
+#[tokio::test]
+async fn a_vector_of_only_some_namespaces_has_its_own_metric_and_is_null_in_the_others() {
+    let cluster = Cluster::start(1, &[]).await;
+    for (id, vector, metric) in [(1, "old", "cosine_distance"), (2, "new", "euclidean_squared")] {
+        let (rows, schema) =
+            (json!([{"id": id, vector: [1]}]), json!({"type": "[1]f32", "ann": true}));
+        let body =
+            json!({"upsert_rows": rows, "schema": {vector: schema}, "distance_metric": metric});
+        assert_eq!(write(&cluster, &format!("m{id}"), body).await, 200);
+    }
+    let nearest = json!({"rank_by": ["new", "ANN", [1]], "distance_metric": "euclidean_squared"});
+    assert_eq!(across(&cluster, nearest).await, json!([2]));
+    assert_eq!(across(&cluster, json!({"filters": ["old", "Eq", null]})).await, json!([2]));
+    assert_eq!(across(&cluster, json!({"filters": ["old", "NotEq", null]})).await, json!([1]));
+}
+
+#[tokio::test]
+async fn a_writer_that_still_sends_a_dropped_vector_cannot_use_up_the_schema() {
+    let cluster = Cluster::start(1, &[]).await;
+    let vector = json!({"type": "[1]f32", "ann": true, "nullable": true});
+    let sending = |id, schema: Value| json!({"upsert_rows": [{"id": id, "v1": [0.5]}], "schema": schema, "distance_metric": "cosine_distance"});
+    for id in 0..8 {
+        assert_eq!(write(&cluster, "m", sending(id, json!({"v1": vector}))).await, 200);
+        let dropping = json!({"upsert_rows": [{"id": id}], "schema": {"v1": {"drop": true}}});
+        assert_eq!(write(&cluster, "m", dropping).await, 200);
+        assert_eq!(write(&cluster, "m", sending(id, json!({}))).await, 400);
+    }
+    assert_eq!(write(&cluster, "m", sending(8, json!({"v1": vector}))).await, 400);
+    assert_eq!(write(&cluster, "m", sending(8, json!({"v1": "[]float", "v2": vector}))).await, 200);
+}
+
+#[tokio::test]
+async fn a_write_does_not_ignore_its_query_string() {
+    let cluster = Cluster::start(1, &[]).await;
+    for (parameter, status) in [("dry_run=true", 400), ("stainless_overload=copyFrom", 200)] {
+        let path = format!("/v2/namespaces/m?{parameter}");
+        let reply = cluster.client(0).send("POST", &path, r#"{"upsert_rows":[{"id":1}]}"#).await;
+        assert_eq!(reply.unwrap().status, status);
+    }
+}

@@ -1,0 +1,18 @@
+# A tie of whole milliseconds was refused because another time was finer
+
+- **Status:** fixed
+- **Harm:** broken promise
+- **Found by:** an independent tester of access
+- **Test:** `only_a_fine_time_is_too_close_to_tell` in `crates/freshet/tests/cluster/value_edges.rs`
+
+## How it showed
+
+One replayed row failed a conditional batch in which another row had microseconds. So did `In` with a mixed list.
+
+## Cause
+
+A whole column or list counted as finer if any of its times was.
+
+## Fix
+
+Each row and each element is judged by itself.
