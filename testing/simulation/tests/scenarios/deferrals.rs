@@ -25,7 +25,18 @@ pub(super) async fn send(
 }
 
 pub(super) fn from_sdk(request: Builder, language: &str, retry_count: u16) -> Builder {
+    on_runtime(request, language, ("node", "v22.12.0"), retry_count)
+}
+
+fn on_runtime(
+    request: Builder,
+    language: &str,
+    runtime: (&str, &str),
+    retry_count: u16,
+) -> Builder {
     request
+        .header("x-stainless-runtime", runtime.0)
+        .header("x-stainless-runtime-version", runtime.1)
         .header("prefer", "respond-async")
         .header("x-stainless-lang", language)
         .header("x-stainless-retry-count", retry_count)
@@ -259,16 +270,64 @@ fn a_repeat_is_applied_though_its_first_attempt_never_arrived() {
 }
 
 #[test]
-#[should_panic(expected = "known bug runtime_copies_a_write")]
 fn a_write_that_a_javascript_runtime_sends_twice_takes_effect_once() {
+    for (runtime, text_bytes) in [(("node", "v24.3.0"), 1), (("deno", "2.9.8"), 4_000)] {
+        tell(
+            |_| {},
+            async |client| {
+                let write = json!({"upsert_rows": [{"id": 1, "note": "a".repeat(text_bytes)}]});
+                let post =
+                    || send(client, 0, on_runtime(Request::post(PATH), "js", runtime, 0), &write);
+                // The second call is a new one.
+                for _ in 0..2 {
+                    assert_eq!(post().await.status(), 202);
+                    let location = location(post().await);
+                    for rows in [vec![1], vec![]] {
+                        assert_eq!(fetch(client, 1, &location).await, 200);
+                        assert_eq!(ids(client).await, Some(rows));
+                        change(client, remove(1)).await;
+                    }
+                    post().await;
+                    assert_eq!(ids(client).await, Some(vec![]));
+                }
+            },
+        );
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_deferred_attempt_is_not_applied_once_the_call_before_it_is_forgotten() {
     tell(
         |_| {},
         async |client| {
-            let write = json!({"upsert_rows": [{"id": 1}]});
+            let write = json!({"upsert_rows": [{"id": 1, "note": "a".repeat(4_000)}]});
             assert_eq!(post(client, &write, 0).await.status(), 200);
+            sleep(ms(280_000)).await;
+            let location = location(post(client, &write, 0).await);
+            assert_eq!(fetch(client, 1, &location).await, 200);
             change(client, remove(1)).await;
-            post(client, &write, 0).await;
-            assert_eq!(ids(client).await, Some(vec![]), "known bug runtime_copies_a_write");
+            sleep(ms(60_000)).await;
+            assert_eq!(post(client, &write, 0).await.status(), 202);
+            assert_eq!(ids(client).await, Some(vec![]));
+        },
+    );
+}
+
+#[test]
+fn no_held_body_gives_way_before_its_change_is_answered() {
+    tell(
+        |_| {},
+        async |client| {
+            let mut locations = Vec::new();
+            for id in 0..300 {
+                let write = json!({"upsert_rows": [{"id": id, "note": "a".repeat(1_100)}]});
+                let request = on_runtime(Request::post(PATH), "js", ("deno", "2.9.8"), 0);
+                locations.push(location(send(client, 0, request, &write).await));
+            }
+            for id in [0, 299] {
+                assert_eq!(fetch(client, 1, &locations[id]).await, 200);
+            }
+            assert_eq!(ids(client).await, Some(vec![0, 299]));
         },
     );
 }
