@@ -1,6 +1,5 @@
 //! What a node does around the routing of a change, so that its owner can tell a new call from a duplicate.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,8 +8,8 @@ use freshet_namespace::{MAX_PROBES, Probes};
 use http::request::Parts as Head;
 
 use crate::authorized::Authorized;
-use crate::deferral::{Deferrals, MAX_CARRIED_BYTES, Token, finished, is_always_deferred};
-use crate::endpoint::Endpoint;
+use crate::deferral::{Cause, Deferrals, MAX_CARRIED_BYTES, Token, finished};
+use crate::endpoint::{Endpoint, Operation};
 use crate::forward::Request;
 use crate::identity;
 use crate::keys::quotas::Usage;
@@ -20,6 +19,9 @@ use crate::sender::Sender;
 
 /// Time for TCP to send a lost probe again several times.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the fetch of a token that [waits](Token::waits) does so for room.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
+const LEAST_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Changes<'a> {
@@ -42,14 +44,14 @@ impl Changes<'_> {
         let (grant, usage, host) = (&authorized.grant, self.usage, &self.router.owner.host);
         let Some(rate) = grant.quotas.max_requests_per_second else { return Ok(()) };
         let can_defer = self.can_defer_refusal(authorized, head, body_bytes);
+        let waits = match &authorized.token {
+            Some(token) => token.waits,
+            None => !can_defer && identity::is_first_without_key(&head.headers),
+        };
         match authorized.change() {
             // The fetch is counted instead.
-            Some(change) if can_defer && is_always_deferred(change) => Ok(()),
-            Some(_)
-                if !can_defer
-                    && identity::is_first_without_key(&head.headers)
-                    && authorized.token.is_none() =>
-            {
+            Some(change) if can_defer && cause_to_defer_untried(change, head).is_some() => Ok(()),
+            Some(_) if waits => {
                 Box::pin(usage.wait_to_count_request(host, grant.tenant, rate)).await
             }
             _ => usage.count_request(grant.tenant, rate, host.now()),
@@ -95,31 +97,60 @@ impl Changes<'_> {
         let is_rare = token.is_none() && identity::fetches_answers(headers) && deferrals.is_on();
         request.may_be_copied = identity::may_be_copied(operation, headers, is_rare);
         if let Some(token) = token {
-            if let Err(refusal) = Box::pin(deferrals.take_up(&mut request, token)).await {
-                return refusal;
+            return Box::pin(self.fetch(request, token, (arrival, sender))).await;
+        }
+        request.may_be_copied |= identity::runtime_copies(headers);
+        let can_defer = deferrals.is_allowed(headers);
+        if can_defer && let Some(cause) = cause_to_defer_untried(operation, head) {
+            match deferrals.defer(&request, head, cause) {
+                Some(accepted) => return accepted,
+                // Its copy may be deferred, so this must not be applied.
+                None if cause == Cause::MayBeDuplicate => return no_room_to_hold().into(),
+                None => {}
             }
-        } else if is_always_deferred(operation)
-            && deferrals.is_allowed(headers)
-            && let Some(accepted) = deferrals.defer(&request, head, Resend::Safe)
-        {
-            return accepted;
         }
-        let reply = self.route(&mut request, arrival, sender).await;
-        if let Some(token) = token.filter(|_| matches!(reply.status, 429 | 500..)) {
-            deferrals.keep_body(request.tenant, token);
+        let reply = self.route(&mut request, can_defer, (arrival, sender)).await;
+        self.defer_refusal(&request, head, reply)
+    }
+
+    /// Makes the change that `token` stands for.
+    async fn fetch(
+        self,
+        mut request: Request,
+        token: &Token,
+        (arrival, sender): (Arrival, Option<&Sender>),
+    ) -> Reply {
+        if let Err(refusal) = self.deferrals.take_up(&mut request, token).await {
+            return refusal;
         }
-        if token.is_some() { finished(reply) } else { self.defer_refusal(&request, head, reply) }
+        let host = &self.router.owner.host;
+        let reply = loop {
+            let reply = self.route(&mut request, false, (arrival, sender)).await;
+            let pause = reply.retry_after.unwrap_or_default().max(LEAST_PAUSE);
+            let has_time = host.now() + pause < arrival.received + WAIT_FOR_ROOM;
+            if reply.status != 429 || !token.waits || !has_time {
+                break reply;
+            }
+            host.sleep(host.jitter(pause)).await;
+        };
+        if reply.is_final || !matches!(reply.status, 429 | 500..) {
+            self.deferrals.note_answered(request.tenant, token);
+        }
+        finished(reply)
     }
 
     /// Routes a change, and probes its connection whenever the owner asks for that.
     async fn route(
         self,
         request: &mut Request,
-        arrival: Arrival,
-        sender: Option<&Sender>,
+        can_defer: bool,
+        (arrival, sender): (Arrival, Option<&Sender>),
     ) -> Reply {
         for passed in 0..=MAX_PROBES {
-            request.probes = sender.map(|it| Probes { readings: it.readings(), passed });
+            request.probes = match sender {
+                Some(sender) => Some(Probes { readings: sender.readings(), passed, can_defer }),
+                None => can_defer.then(Probes::by_deferral_alone),
+            };
             let reply = self.router.route(request, arrival).await;
             let (Resend::AfterProbe(reading), Some(sender)) = (reply.resend, sender) else {
                 return reply;
@@ -136,13 +167,25 @@ impl Changes<'_> {
 
     /// Defers the change instead, if `reply` invites a resend and the client allows that.
     fn defer_refusal(self, request: &Request, head: &Head, reply: Reply) -> Reply {
-        let resend = match reply.resend {
-            Resend::Unstated => return reply,
+        let cause = match reply.resend {
+            Resend::Unstated | Resend::AfterProbe(_) => return reply,
             _ if reply.is_final || !self.deferrals.is_allowed(&head.headers) => return reply,
-            // A node that is about to stop must hold no body.
-            _ if self.router.is_stopping.load(Relaxed) => Resend::Safe,
-            resend => resend,
+            Resend::Overtaken => Cause::MayBeDuplicate,
+            Resend::Safe => Cause::Refusal,
         };
-        self.deferrals.defer(request, head, resend).unwrap_or(reply)
+        self.deferrals.defer(request, head, cause).unwrap_or(reply)
     }
+}
+
+/// Why a first attempt that may be deferred is so without being tried, if it is.
+fn cause_to_defer_untried(operation: Operation, head: &Head) -> Option<Cause> {
+    match operation {
+        Operation::Delete | Operation::StartCopy => Some(Cause::Operation),
+        _ => identity::runtime_copies(&head.headers).then_some(Cause::MayBeDuplicate),
+    }
+}
+
+fn no_room_to_hold() -> Error {
+    let reason = "this key has too many changes in flight".into();
+    Error::Overloaded { reason, retry_after: Duration::from_secs(1) }
 }

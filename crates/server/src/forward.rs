@@ -166,6 +166,8 @@ pub(crate) enum Message {
     HeldBody(Tenant, u64),
     /// This run of a query across namespaces needs its snapshots no more. Answered with nothing.
     Release(Tenant, u64),
+    /// The deferred change that has this id has got its answer. Answered with nothing.
+    Answered(Tenant, u64),
 }
 
 /// How far a query has come.

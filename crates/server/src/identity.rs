@@ -24,6 +24,11 @@ const LANGUAGE: HeaderName = HeaderName::from_static("x-stainless-lang");
 /// These fetch an answer outside their loop of retries. The SDK for Go does so inside it, and after a
 /// failed fetch may send the change again.
 const FETCHING_SDKS: [&str; 2] = ["python", "js"];
+const RUNTIME: HeaderName = HeaderName::from_static("x-stainless-runtime");
+const RUNTIME_VERSION: HeaderName = HeaderName::from_static("x-stainless-runtime-version");
+/// Bun calls itself Node. Its releases up to 1.3, which ended the copying, each give one of these versions.
+const VERSIONS_OF_BUN: [&str; 7] =
+    ["v18.15.0", "v20.8.0", "v21.6.0", "v22.2.0", "v22.3.0", "v22.6.0", "v24.3.0"];
 
 /// The hash of the request's idempotency key, if it has one.
 pub(crate) fn idempotency_key(headers: &HeaderMap) -> Option<RequestHash> {
@@ -69,6 +74,18 @@ pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap, is_rare: 
     operation == Operation::Delete
         && (headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
             || is_rare)
+}
+
+/// Whether the client's runtime may send any request again when a reused connection breaks, unknown to the SDK.
+/// Bun, Deno and browsers do. Of the runtimes for JavaScript, only Node is known not to.
+pub(crate) fn runtime_copies(headers: &HeaderMap) -> bool {
+    let is_node = || {
+        headers.get(RUNTIME).is_some_and(|value| value == "node")
+            && headers
+                .get(RUNTIME_VERSION)
+                .is_some_and(|value| VERSIONS_OF_BUN.iter().all(|bun| value != bun))
+    };
+    headers.get(LANGUAGE).is_some_and(|value| value == "js") && !is_node()
 }
 
 /// Whether the client appends a relative address to its base URL, and not to that of its request.

@@ -56,7 +56,7 @@ pub(crate) enum Resend {
     Unstated,
     /// The attempt applied nothing, and a later one may succeed.
     Safe,
-    /// The same, and the request repeats one whose resend was answered lately.
+    /// The same, and the request repeats one that was answered lately.
     Overtaken,
     /// The attempt applied nothing. The router may send it again once it has probed the connection.
     AfterProbe(ClockReading),

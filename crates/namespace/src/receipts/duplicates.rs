@@ -10,7 +10,8 @@
 //!   gets a definite answer only if that is right in both cases.
 //!
 //! The same count is a new write, and is applied, unless the client's transport may have copied the
-//! attempt. Then it is ambiguous if that count was applied, and otherwise must be sent again.
+//! attempt. Then it is ambiguous if that count was applied, and otherwise must be sent again. A repeat that can be
+//! deferred is not applied as it is, but is asked for its client's [presence](super::presence).
 //!
 //! A request with neither a key nor a count may be a duplicate of any like it that was answered. If what it acts
 //! on has changed since, it is refused unless it changes nothing. An answer that rows remain asks for the same
@@ -228,6 +229,15 @@ pub(crate) fn issue(
         }
     };
     Some(Receipt { issued: now, kind })
+}
+
+/// What a deferred change leaves besides its own receipt, by which a late copy of its first attempt is known
+/// for a repeat.
+pub(crate) fn issue_for_first_attempt(identity: Identity, now: Age) -> Option<Receipt> {
+    let Identity::Keyed { request, origin: KeyOrigin::Deferral { .. }, .. } = identity else {
+        return None;
+    };
+    Some(Receipt { issued: now, kind: Kind::Numbered { request, retry_count: 0, effect: None } })
 }
 
 #[cfg(test)]

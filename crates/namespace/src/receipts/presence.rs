@@ -8,6 +8,8 @@
 //! So if another attempt at a change may have been answered, the owner sends the router a reading of its
 //! clock. The router probes the connection, and if that is open sends the change again with the reading.
 //! Only one clock is compared with itself, so this holds for a router that was frozen too.
+//!
+//! An SDK can be asked in a way that passes through proxies: its attempt is deferred, and only a live call fetches that.
 
 use std::time::Duration;
 
@@ -36,6 +38,16 @@ pub struct Probes {
     /// How many of them it has passed for this change.
     #[serde(default)]
     pub passed: u8,
+    /// Whether it would defer the change, if that were refused as [overtaken](Error::Overtaken).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub can_defer: bool,
+}
+
+impl Probes {
+    /// For a change that can be deferred, but has no connection to probe.
+    pub fn by_deferral_alone() -> Self {
+        Self { readings: Vec::new(), passed: MAX_PROBES, can_defer: true }
+    }
 }
 
 /// The same, by this node's clock.
@@ -43,6 +55,7 @@ pub struct Probes {
 pub struct Presence {
     open_after: Option<Instant>,
     probes_passed: u8,
+    pub(crate) can_defer: bool,
 }
 
 impl Presence {
@@ -50,7 +63,7 @@ impl Presence {
     pub fn new(probes: &Probes, process_id: u64) -> Self {
         let ours = probes.readings.iter().find(|reading| reading.process_id == process_id);
         let open_after = ours.map(|reading| Instant::after_boot(reading.elapsed));
-        Self { open_after, probes_passed: probes.passed }
+        Self { open_after, probes_passed: probes.passed, can_defer: probes.can_defer }
     }
 
     /// Refuses the attempt unless its client was there after another may have been `answered`.

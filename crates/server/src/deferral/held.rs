@@ -1,7 +1,7 @@
 //! The bodies of deferred changes that are too large for their tokens.
 //!
-//! A body stays after it has been fetched, since the reply to that fetch may be lost. But it then
-//! gives way to any newer body of the same tenant.
+//! Until its change is answered, a body stands for a request in flight, and gives way to nothing. It stays after
+//! that too, since the answer may be lost. But it then gives way to any newer body of the same tenant.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,13 +13,26 @@ use freshet_host::{Host, Instant, Task};
 use parking_lot::Mutex;
 
 use crate::forward::Request;
+use crate::limits::SMALL_BODY_BYTES;
 
-/// For so long the SDKs wait for an answer.
+/// From a body's last use. For so long the SDKs wait for an answer.
 pub(super) const HOLD_TIME: Duration = Duration::from_secs(60);
-/// A tenant's bodies take at most one part in this many of its memory for requests.
-const MEMORY_ONE_IN: u64 = 8;
-/// For each tenant. It bounds the search for room.
-const MAX_BODIES: usize = 256;
+/// A live SDK fetches at once, and after a failure it does so again within this time.
+const FETCH_TIME: Duration = Duration::from_secs(8);
+
+/// How much of a tenant's memory for requests some bodies may take.
+struct Limit {
+    memory_one_in: usize,
+    /// It bounds the search for room.
+    bodies: usize,
+}
+
+/// The other half is for parsing and applying them.
+const UNANSWERED: Limit = Limit { memory_one_in: 2, bodies: 16_384 };
+/// Beyond this, answered bodies are dropped.
+const ALL: Limit = Limit { memory_one_in: 8, bodies: 1024 };
+/// A new body counts so many times over, so that a few large ones leave room for each other's rows.
+const NEW_BODY_WEIGHT: usize = 4;
 
 pub(crate) struct HeldBodies {
     host: Host,
@@ -29,9 +42,10 @@ pub(crate) struct HeldBodies {
 
 struct Held {
     body: Bytes,
-    fetched: Option<Instant>,
+    last_used: Instant,
+    is_answered: bool,
+    expiry: Task<()>,
     _memory: Reservation,
-    _expiry: Task<()>,
 }
 
 impl HeldBodies {
@@ -41,43 +55,61 @@ impl HeldBodies {
 
     /// The id under which the request's body is now held. `None` if there is no room.
     pub(super) fn hold(&self, &Request { id, tenant, ref body, .. }: &Request) -> Option<u64> {
-        let room_bytes = self.memory.largest_bytes(Pool::Requests) / MEMORY_ONE_IN;
-        let room_bytes = (room_bytes as usize).checked_sub(body.len())?;
+        let pool_bytes = self.memory.largest_bytes(Pool::Requests) as usize;
+        let fits = |limit: Limit, (count, bytes): (usize, usize)| {
+            let bytes = bytes + NEW_BODY_WEIGHT * body.len();
+            count == 0 || count < limit.bodies && bytes <= pool_bytes / limit.memory_one_in
+        };
         let mut bodies = self.bodies.lock();
-        loop {
-            let own = || bodies.range((tenant, 0)..=(tenant, u64::MAX));
-            let held_bytes: usize = own().map(|(_, held)| held.body.len()).sum();
-            if held_bytes <= room_bytes && own().count() < MAX_BODIES {
-                break;
-            }
-            let (_, oldest) = own().filter_map(|(key, held)| Some((held.fetched?, *key))).min()?;
-            bodies.remove(&oldest);
+        let (mut total, mut answered) = ((0, 0), Vec::new());
+        for (key, held) in bodies.range((tenant, 0)..=(tenant, u64::MAX)) {
+            total = (total.0 + 1, total.1 + held.body.len());
+            answered.extend(held.is_answered.then_some((held.last_used, *key)));
+        }
+        answered.sort_unstable_by(|first, second| second.cmp(first));
+        while let Some((_, oldest)) = answered.pop_if(|_| !fits(ALL, total)) {
+            total = (total.0 - 1, total.1 - bodies.remove(&oldest)?.body.len());
+        }
+        if !fits(UNANSWERED, total) {
+            return None;
         }
         // No connection bounds these, so none of their memory is free.
-        let memory = self.memory.reserve(Pool::Requests, tenant);
-        memory.grow(body.len() as u64 + UNCHARGED_REQUEST_BYTES).ok()?;
-        let (host, all) = (self.host.clone(), Arc::downgrade(&self.bodies));
-        let expiry = self.host.spawn(async move {
-            host.sleep(HOLD_TIME).await;
-            all.upgrade().map(|all| all.lock().remove(&(tenant, id)));
-        });
-        let held = Held { body: body.clone(), fetched: None, _memory: memory, _expiry: expiry };
-        bodies.insert((tenant, id), held);
+        let _memory = self.memory.reserve(Pool::Requests, tenant);
+        _memory.grow(body.len() as u64 + UNCHARGED_REQUEST_BYTES).ok()?;
+        // A small one may be a slice of its connection's whole buffer.
+        let is_small = body.len() <= SMALL_BODY_BYTES;
+        let body = if is_small { Bytes::copy_from_slice(body) } else { body.clone() };
+        let (last_used, expiry) = (self.host.now(), self.expire((tenant, id)));
+        bodies.insert((tenant, id), Held { body, last_used, is_answered: false, expiry, _memory });
         Some(id)
     }
 
-    /// Has it give way to no other until it is fetched again.
-    pub(super) fn keep(&self, tenant: Tenant, id: u64) {
-        if let Some(held) = self.bodies.lock().get_mut(&(tenant, id)) {
-            held.fetched = None;
-        }
+    fn expire(&self, key: (Tenant, u64)) -> Task<()> {
+        let (host, all) = (self.host.clone(), Arc::downgrade(&self.bodies));
+        self.host.spawn(async move {
+            host.sleep(HOLD_TIME).await;
+            all.upgrade().map(|all| all.lock().remove(&key));
+        })
     }
 
     /// Empty if it is gone.
     pub(crate) fn get(&self, tenant: Tenant, id: u64) -> Bytes {
         let mut bodies = self.bodies.lock();
         let Some(held) = bodies.get_mut(&(tenant, id)) else { return Bytes::new() };
-        held.fetched = Some(self.host.now());
+        (held.last_used, held.expiry) = (self.host.now(), self.expire((tenant, id)));
         held.body.clone()
+    }
+
+    /// Lets it give way to others.
+    pub(crate) fn note_answered(&self, tenant: Tenant, id: u64) {
+        if let Some(held) = self.bodies.lock().get_mut(&(tenant, id)) {
+            (held.last_used, held.is_answered) = (self.host.now(), true);
+        }
+    }
+
+    /// Whether a client may be about to fetch one, so that the node should not stop yet.
+    pub(crate) fn is_any_awaited(&self) -> bool {
+        let now = self.host.now();
+        self.bodies.lock().values().any(|it| !it.is_answered && now < it.last_used + FETCH_TIME)
     }
 }

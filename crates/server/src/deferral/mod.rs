@@ -7,7 +7,9 @@
 //! Fetching the token applies the change under that key. An attempt that was abandoned, or that a
 //! transport has sent again, has nobody to fetch its token.
 //!
-//! That costs a round trip, so only three kinds of first attempt are deferred:
+//! That costs a round trip, so only these first attempts are deferred:
+//! - any from a JavaScript runtime that may send it twice;
+//! - one that repeats a recent request, since it may be a late copy of that;
 //! - a deletion, since HTTP lets transports and proxies send a DELETE twice;
 //! - the start of a copy in the background, whose resend must get a token for the very same copy;
 //! - one that would be refused, since its resend could pass for a duplicate of an earlier call.
@@ -32,10 +34,21 @@ use crate::audit_headers::recorded_headers;
 use crate::endpoint::Operation;
 use crate::forward::{Message, Request};
 use crate::identity;
-use crate::reply::{Reply, Resend};
+use crate::reply::Reply;
 
 /// A token carries a body of up to this size. Its address then stays near 2 KB, which proxies allow.
 pub(crate) const MAX_CARRIED_BYTES: usize = 1024;
+
+/// Why an attempt is deferred.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cause {
+    /// All of its kind are.
+    Operation,
+    /// It would get a 429 or a 503.
+    Refusal,
+    /// Another copy of it may be applied.
+    MayBeDuplicate,
+}
 
 /// One node's means to defer changes, and to take up those that any node has deferred.
 pub(crate) struct Deferrals {
@@ -61,23 +74,27 @@ impl Deferrals {
             && self.is_on()
     }
 
-    /// The 202 for a first attempt that was refused, or that was not even tried. `None` if
-    /// the refusal must stand.
-    pub(crate) fn defer(&self, request: &Request, head: &Head, resend: Resend) -> Option<Reply> {
+    /// The 202 for a first attempt that was refused, or that was not even tried. `None` if it cannot be deferred.
+    pub(crate) fn defer(&self, request: &Request, head: &Head, cause: Cause) -> Option<Reply> {
         let is_start = request.operation == Operation::StartCopy;
-        let body = match resend {
+        let body = match cause {
             // An earlier build would take its fetch for a poll.
             _ if is_start && !self.cluster.view().roster.all_have(FORMAT_7) => return None,
-            Resend::Safe | Resend::Overtaken if request.body.len() <= MAX_CARRIED_BYTES => {
-                Body::Carried(request.body.clone())
-            }
+            _ if request.body.len() <= MAX_CARRIED_BYTES => Body::Carried(request.body.clone()),
             // A held body is lost with this node. Only what may be a duplicate has more to gain than to lose.
-            Resend::Overtaken => {
+            Cause::MayBeDuplicate => {
                 Body::Held { node: self.cluster.view().me?, id: self.held.hold(request)? }
             }
-            _ => return None,
+            Cause::Operation | Cause::Refusal => return None,
         };
-        let (_, token) = self.issue(request, body, is_start, &recorded_headers(&head.headers));
+        let token = self.seal(
+            request,
+            &Token {
+                is_start,
+                waits: cause == Cause::MayBeDuplicate,
+                ..self.issue(request, body, &recorded_headers(&head.headers))
+            },
+        );
         // A relative address also works behind a proxy that serves the API under a prefix.
         let depth = head.uri.path().matches('/').count() - 1;
         let root =
@@ -90,24 +107,21 @@ impl Deferrals {
 
     /// A token that carries the body of `request`, which must be small, and that token's text.
     pub(crate) fn issue_carrying(&self, request: &Request) -> (Token, String) {
-        self.issue(request, Body::Carried(request.body.clone()), false, &HeaderMap::new())
+        let token = self.issue(request, Body::Carried(request.body.clone()), &HeaderMap::new());
+        let text = self.seal(request, &token);
+        (token, text)
     }
 
-    fn issue(
-        &self,
-        request: &Request,
-        body: Body,
-        is_start: bool,
-        headers: &HeaderMap,
-    ) -> (Token, String) {
+    fn issue(&self, request: &Request, body: Body, headers: &HeaderMap) -> Token {
         let random =
             || RequestHash(u128::from(self.host.random()) << 64 | u128::from(self.host.random()));
-        let token = Token {
+        Token {
             key: identity::key_of_call(request).unwrap_or_else(random),
             operation: request.operation,
             issued_ms: self.host.wall_time(),
             issuer: self.cluster.view().latest_me.zip(Some(self.host.now() - Instant::default())),
-            is_start,
+            is_start: false,
+            waits: false,
             gzipped: request.gzipped,
             api_key: request.api_key.map(|id| id.to_string()),
             headers: headers
@@ -115,10 +129,11 @@ impl Deferrals {
                 .map(|(name, it)| (name.to_string(), it.as_bytes().to_vec().into()))
                 .collect(),
             body,
-        };
-        let secret = &self.cluster.view().roster.secret;
-        let text = token.seal(&self.host, secret, (&request.name, request.tenant));
-        (token, text)
+        }
+    }
+
+    fn seal(&self, request: &Request, token: &Token) -> String {
+        token.seal(&self.host, &self.cluster.view().roster.secret, (&request.name, request.tenant))
     }
 
     /// Reads a token that was issued for `name` to the same `tenant`.
@@ -127,11 +142,18 @@ impl Deferrals {
         token.ok_or_else(|| Error::Invalid("there is no such operation".into()).into())
     }
 
-    /// Keeps the body of a change that is going to be fetched again, if this node holds it.
-    pub(crate) fn keep_body(&self, tenant: Tenant, token: &Token) {
-        if let Body::Held { id, .. } = token.body {
-            self.held.keep(tenant, id);
+    /// Tells the node that holds a change's body, if any does, that the change has its answer.
+    pub(crate) fn note_answered(&self, tenant: Tenant, token: &Token) {
+        let Body::Held { node, id } = token.body else { return };
+        if self.cluster.view().own_incarnations.contains(&node) {
+            return self.held.note_answered(tenant, id);
         }
+        let (host, cluster) = (self.host.clone(), self.cluster.clone());
+        self.host.detach(async move {
+            let call = cluster.call(node, Service::Forward, Message::Answered(tenant, id).encode());
+            // If this is lost, the body expires.
+            let _ = host.timeout(held::HOLD_TIME, call).await;
+        });
     }
 
     /// Makes `fetch` the change that its `token` stands for.
@@ -166,11 +188,6 @@ impl Deferrals {
         (fetch.gzipped, fetch.accepts_gzip) = (token.gzipped, false);
         Ok(())
     }
-}
-
-/// Whether a change that may be deferred always is.
-pub(crate) fn is_always_deferred(operation: Operation) -> bool {
-    matches!(operation, Operation::Delete | Operation::StartCopy)
 }
 
 /// What the fetch of a token says of the change's `reply`. A failure keeps its status, so that the SDK

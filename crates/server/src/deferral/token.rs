@@ -42,6 +42,9 @@ pub(crate) struct Token {
     /// Whether it stands for the deferred start of a copy in the background, and not for that copy.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_start: bool,
+    /// Whether its fetch waits a while for room. The SDKs retry a fetch less often than they would the change.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) waits: bool,
     /// The id of the API key that sent the change, which alone may fetch it.
     #[serde(default)]
     pub(super) api_key: Option<String>,

@@ -253,6 +253,12 @@ impl GroupCommit {
             Identity::Anonymous { request, .. } => {
                 receipts.dated(request, self.tenure.age()).map(|(_, (issued, _))| issued).max()
             }
+            Identity::Numbered { request, .. }
+                if presence.can_defer
+                    && receipts.dated(request, self.tenure.age()).next().is_some() =>
+            {
+                return Err(Error::Overtaken);
+            }
             _ => None,
         };
         let answered = receipts.end_of_gap().max(repeated).map(|it| clock.time_of(it));

@@ -19,7 +19,7 @@ use freshet_storage::receipts::encrypted_answers::encrypt;
 use super::resolve::{Resolved, Sequenced, Writes};
 use crate::owner::backlog::Backlog;
 use crate::receipts::descriptions;
-use crate::receipts::duplicates::{Answer, issue};
+use crate::receipts::duplicates::{Answer, issue, issue_for_first_attempt};
 use crate::receipts::identity::{Identity, Reach};
 use crate::receipts::table::ReceiptTable;
 use crate::state::{Documents, State, backlog_bytes, schema_backlog_bytes};
@@ -145,6 +145,7 @@ impl Sequencer {
         self.schema = Some(schema);
         if is_change {
             self.receipts.last_changes.note(Reach::Contents, identity.repeatable(false), age);
+            self.add_receipt(identity, issue_for_first_attempt(identity, age));
         }
         self.add_receipt(identity, issue(identity, Ok(&outcome), is_change, age));
         self.add_receipt(identity, description);

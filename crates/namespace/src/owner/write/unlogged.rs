@@ -37,7 +37,7 @@ use crate::owner::saved_receipts::{
 use crate::owner::tenure::Tenure;
 use crate::owner::{overdue, purge};
 use crate::receipts::descriptions;
-use crate::receipts::duplicates::{Verdict, issue};
+use crate::receipts::duplicates::{Verdict, issue, issue_for_first_attempt};
 use crate::receipts::identity::{Identity, Reach};
 use crate::replica::Update;
 use crate::state::{Documents, State};
@@ -257,6 +257,7 @@ impl Writer {
         let issued = [
             issue(identity, Ok(&outcome), true, now),
             descriptions::issue(identity, &outcome, now),
+            issue_for_first_attempt(identity, now),
         ];
         let issued = issued.into_iter().flatten().collect();
         // In its own task, so that a client hanging up cannot leave the head and the replica apart.
