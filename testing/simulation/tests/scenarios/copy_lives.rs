@@ -148,7 +148,6 @@ fn the_destination_of_an_abandoned_copy_is_listed_as_deleted_and_can_be_purged()
 }
 
 #[test]
-#[should_panic(expected = "known bug ts_copy_denies_its_source")]
 fn a_copy_whose_client_hung_up_during_the_swap_does_not_hide_the_next_source_of_that_name() {
     for hangs_up in [false, true] {
         tell(adjust, async |client| {
@@ -165,15 +164,12 @@ fn a_copy_whose_client_hung_up_during_the_swap_does_not_hide_the_next_source_of_
             reuse_name(client).await;
             // A new call, whose first attempt was lost.
             let answer = send(client, &stalled, 1, CALM_PATIENCE).await;
-            let is_denied = answer == Attempt::Answered(Answer::Absent);
-            assert!(!(hangs_up && is_denied), "known bug ts_copy_denies_its_source");
             assert_eq!((answer, stalled.read().await), (DONE, client.perform(NAME, READ).await));
         });
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug ts_copy_gets_deleted_source")]
 fn a_new_call_that_is_deferred_in_place_of_a_429_copies_the_present_namespace() {
     /// With more requests than this in hand, a node charges even a small one that is forwarded to it.
     const CROWD: usize = 256;
@@ -196,7 +192,7 @@ fn a_new_call_that_is_deferred_in_place_of_a_429_copies_the_present_namespace() 
         drop(stall);
         assert_eq!(super::keys::send(client, door, fetch, Value::Null).await, 200);
         let rows = stalled.read().await;
-        assert!(rows != stalled.rows, "known bug ts_copy_gets_deleted_source");
+        assert_ne!(rows, stalled.rows);
         assert_eq!(rows, client.perform(NAME, READ).await);
     });
 }

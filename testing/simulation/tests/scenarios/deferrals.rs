@@ -238,7 +238,7 @@ fn a_deferred_copy_of_a_deletion_that_was_not_deferred_takes_no_later_namespace(
 }
 
 #[test]
-fn a_copy_that_was_deferred_while_it_ran_is_finished_though_its_source_was_deleted() {
+fn a_deferred_copy_is_finished_though_its_source_was_deleted_while_it_ran() {
     tell(adjust, async |client| {
         let (copy, stall) = Stalled::begin(client, None).await;
         let request = from_sdk(Request::post(format!("/v2/namespaces/{}", copy.name)), "js", 0);
@@ -247,7 +247,8 @@ fn a_copy_that_was_deferred_while_it_ran_is_finished_though_its_source_was_delet
             sleep(ms(3_000)).await;
             client.perform(NAME, Operation::Delete).await
         };
-        let location = location(tokio::join!(send(client, 0, request, &body), deletion).0);
+        let location = location(send(client, 0, request, &body).await);
+        assert_eq!(tokio::join!(fetch(client, 0, &location), deletion).0, 503);
         drop(stall);
         assert_eq!(fetch(client, 1, &location).await, 200);
         assert_eq!(client.insist(0, &copy.name, &READ).await.0, copy.rows);
