@@ -1,9 +1,8 @@
 # Some JavaScript runtimes send an SDK's write twice, and both are applied
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost data
-- **Workaround:** Send an `Idempotency-Key`.
-- **Test:** `a_write_that_a_javascript_runtime_sends_twice_takes_effect_once` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Test:** `a_write_that_a_javascript_runtime_sends_twice_takes_effect_once`, `a_late_copy_of_a_deferred_attempt_is_not_applied_once_the_call_before_it_is_forgotten`, `no_held_body_gives_way_before_its_change_is_answered` in `testing/simulation/tests/scenarios/deferrals.rs`
 
 ## How it showed
 
@@ -26,6 +25,16 @@ An independent tester of resends found that this broke plain use of the TypeScri
 | `late_runtime_copy_is_applied` | A copy that could not be held was applied all the same |
 | `ts_copy_gets_deleted_source`, `ts_copy_denies_its_source` | A deferred new call to copy passed for the resend of an abandoned one |
 
-## What is left to try
+## Fix
 
-Defer only changes that fit in their address, which need no held body. Or go by the version that Bun and Deno report.
+Every first attempt from JavaScript is deferred, unless it comes from Node. Bun is known by the version of Node that it claims, of which its releases from 1.0.0 to 1.3.5 showed seven. Later ones copy nothing.
+If there is no room to hold the body, the attempt gets a 429 and is never applied. For a resend, or an SDK too old to fetch, an equal count is taken for a copy.
+
+From Node and Python, a first attempt is deferred if it repeats a request of the last five minutes and would change something. So a late copy has nobody to fetch it. A deferred change leaves a second receipt for that.
+
+A held body now gives way only once its change is answered, and lasts for a minute from its last fetch. Such bodies may take half of a key's memory for requests, and a stopping node waits for their fetches.
+The fetch itself waits up to 10 s for room in the backlog. The scripts of all the finds above pass.
+
+## Cost
+
+One more round trip for those changes. If the node that holds a body of over 1 KiB dies before the answer, the call fails as "outcome unknown".

@@ -1,11 +1,9 @@
 # After a client hangs up during a copy's swap, a later copy can get a 404 for a source that exists
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester of resends
-- **Workaround:** Send an `Idempotency-Key`.
 - **Test:** `a_copy_whose_client_hung_up_during_the_swap_does_not_hide_the_next_source_of_that_name` in `testing/simulation/tests/scenarios/copy_lives.rs`
-- **Left:** A call without a key gets the 404 if its first attempt is lost or deferred, and both names have been deleted and the source filled anew since the earlier copy. Nothing is changed.
 
 ## How it showed
 
@@ -21,7 +19,6 @@ The tested build deferred every change from JavaScript, so every new call met it
 a task of its own. So `taken_for` and `life` stay. A like request that shows itself as a resend is then held to that life
 of the source, by the rule from [resend_copies_the_successor](resend_copies_the_successor.md).
 
-## What a fix needs
+## Fix
 
-The swap's own task must clear them once it has succeeded. Clearing them when the swap begins is not safe: after a swap
-that failed, they keep a true resend from copying the next namespace of the source's name.
+The life is now kept with the id of its copy, and binds only a request with that id. A swap that succeeds changes the ids of later copies, whether or not its request is still there.

@@ -1,11 +1,9 @@
 # A new copy that is deferred can get the rows of an abandoned copy's deleted source
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester of resends
-- **Workaround:** Send an `Idempotency-Key`.
 - **Test:** `a_new_call_that_is_deferred_in_place_of_a_429_copies_the_present_namespace` in `testing/simulation/tests/scenarios/copy_lives.rs`
-- **Left:** An SDK abandons a copy, deletes the source, and copies again without a key. If that call is deferred in place of a 429, it can succeed with the deleted rows, even if the source has been filled anew within 30 s.
 
 ## How it showed
 
@@ -21,7 +19,10 @@ Only a retry count of 0 tells the source that a call is new. If that attempt is 
 is deferred, the owner sees only the fetch of its token. That counts as a resend, and gets what the deletion left for the
 abandoned copy, by the rule from [resend_copies_the_successor](resend_copies_the_successor.md).
 
-## What a fix needs
+## Fix
 
-A token must say whether its first attempt began any work. Taking every fetch for a new call is not safe: a copy that was
-deferred while it ran must still be finished after its source is deleted.
+A copy from an SDK that can fetch is now always deferred, before any of its work begins. So the token's key is that of the whole call, and the copy is treated as one with a client's own key.
+
+## Cost
+
+One more round trip. A long copy is retried as often as the client allows, and no longer as often as the call asks.

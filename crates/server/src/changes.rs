@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_api as api;
 use freshet_model::Error;
 use freshet_namespace::{MAX_PROBES, Probes};
 use http::request::Parts as Head;
@@ -101,7 +102,7 @@ impl Changes<'_> {
         }
         request.may_be_copied |= identity::runtime_copies(headers);
         let can_defer = deferrals.is_allowed(headers);
-        if can_defer && let Some(cause) = cause_to_defer_untried(operation, head) {
+        if can_defer && let Some(cause) = Box::pin(self.cause_to_defer(&request, head)).await {
             match deferrals.defer(&request, head, cause) {
                 Some(accepted) => return accepted,
                 // Its copy may be deferred, so this must not be applied.
@@ -111,6 +112,21 @@ impl Changes<'_> {
         }
         let reply = self.route(&mut request, can_defer, (arrival, sender)).await;
         self.defer_refusal(&request, head, reply)
+    }
+
+    /// As [`cause_to_defer_untried`], with a look at the body.
+    async fn cause_to_defer(self, request: &Request, head: &Head) -> Option<Cause> {
+        const SUFFIX: &[u8] = b"_from_namespace";
+        let may_be_copy = request.operation == Operation::Write
+            && request.body.len() <= MAX_CARRIED_BYTES
+            && (request.gzipped || request.body.windows(SUFFIX.len()).any(|it| it == SUFFIX));
+        if may_be_copy
+            && let Ok((api::Write::Copy(_), _)) =
+                self.router.owner.parse(request, api::parse_write).await
+        {
+            return Some(Cause::Operation);
+        }
+        cause_to_defer_untried(request.operation, head)
     }
 
     /// Makes the change that `token` stands for.

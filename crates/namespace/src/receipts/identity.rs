@@ -68,11 +68,10 @@ pub enum KeyOrigin {
 }
 
 impl Identity {
-    /// The key, if every attempt of the call has had it. Work that a first attempt began before it was
-    /// deferred, such as the staging of a copy, is under none.
+    /// Its key. A copy is deferred before any of its work begins, so all of that is under one key.
     pub fn key_of_whole_call(self) -> Option<RequestHash> {
         match self {
-            Self::Keyed { key, origin: KeyOrigin::Client, .. } => Some(key),
+            Self::Keyed { key, .. } => Some(key),
             _ => None,
         }
     }

@@ -9,14 +9,14 @@ use freshet_model::{
 };
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
-    Asker, Call, Failure, Freshness, Identity, MAX_RESEND_WAIT, Source, check_undo_is_on,
-    no_longer_owner,
+    Asker, Call, Failure, Freshness, Identity, KeyOrigin, MAX_RESEND_WAIT, Source,
+    check_undo_is_on, no_longer_owner,
 };
 use freshet_storage::errors::unavailable;
 use freshet_storage::features::FORMAT_7;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::receipts::{Refusal, RequestHash};
-use freshet_storage::retention::copies::FinishedCopy;
+use freshet_storage::retention::copies::{CopyId, FinishedCopy};
 use tokio::sync::oneshot;
 
 use super::source::{DESCRIBE_LIMIT, ask_owner, borrow, renew};
@@ -136,13 +136,16 @@ impl<'a> Attempt<'a> {
 
     pub async fn begin_staging(&self) -> Result<Staging, Failure> {
         let owner = self.owned.for_request();
-        if self.begins_call()
-            && self.owned.incoming_copy.is_busy()
-            && self.request.kind != CopyKind::Undelete
-        {
+        let waits = self.owned.incoming_copy.is_busy() && self.request.kind != CopyKind::Undelete;
+        if waits && self.begins_call() {
             // Its turn may come only for its resend, which the source must not take for that of an abandoned call.
             self.ask_source(None).await?;
             self.owned.incoming_copy.note_new_call(self.request);
+        } else if waits
+            && matches!(self.identity, Identity::Keyed { origin: KeyOrigin::Deferral { .. }, .. })
+        {
+            // The source then keeps its last state for this copy, if it is deleted meanwhile.
+            let _ = self.ask_source(None).await;
         }
         let mut turn = self.owned.incoming_copy.take_turn().await;
         // Asked only now, since another attempt may have finished the copy while this one waited.
@@ -165,7 +168,7 @@ impl<'a> Attempt<'a> {
         let (documents, properties) = owner.tenure().read(owner.replica(), deadline, look).await?;
         self.check_destination(&documents, &properties)?;
         if let Some(snapshot) = &new {
-            turn.life = snapshot.source.life();
+            turn.life = snapshot.source.life().zip(snapshot.copy.clone());
             (turn.taken_for, turn.unstaged) = (Some(self.signature()), new);
         }
         // In its own task, which keeps the turn until it is done even if this attempt has gone.
@@ -200,7 +203,7 @@ impl<'a> Attempt<'a> {
         }
         if self.request.kind == CopyKind::Undelete {
             let source = self.owned.owner.describe_deleted(self.renewed_call().deadline).await?;
-            return Ok(Some(HeldSnapshot { source, failures: 0, _renewals: None }));
+            return Ok(Some(HeldSnapshot { source, copy: None, failures: 0, _renewals: None }));
         }
         let may_finish = is_alike && !self.begins_call();
         let is_anonymous = !self.identity.shows_resend();
@@ -208,7 +211,7 @@ impl<'a> Attempt<'a> {
         let now = self.registry.context.host.now();
         let is_prompt =
             progress.unchanged_since.is_none_or(|it| now + DESCRIBE_LIMIT < it + MAX_RESEND_WAIT);
-        let life = progress.life.filter(|_| {
+        let life = progress.life.as_ref().filter(|_| {
             may_finish || !is_anonymous && progress.taken_for.as_ref() == Some(&signature)
         });
         match self.ask_source(life).await {
@@ -225,7 +228,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// Has the source's owner record the copy, and describe a snapshot for it.
-    async fn ask_source(&self, life: Option<LifeId>) -> Result<HeldSnapshot, Error> {
+    async fn ask_source(&self, life: Option<&(LifeId, CopyId)>) -> Result<HeldSnapshot, Error> {
         let (registry, source) = (self.registry.clone(), self.request.source.clone());
         let host = &self.registry.context.host;
         let id = self.owned.owner.copy_id(self.identity).await;
@@ -234,14 +237,15 @@ impl<'a> Attempt<'a> {
             takes_fallback: !self.begins_call(),
             may_be_resend: self.identity.shows_resend(),
             as_of: self.request.as_of,
-            life,
+            life: life.filter(|(_, copy)| Some(copy) == id.as_ref()).map(|(life, _)| *life),
         };
         let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &source, asker)).await;
         let (describer, described) = asked.map_err(|_| unavailable("the source is not open"))??;
         let parts = if let Source::Present(it) = &described { it.parts() } else { Vec::new() };
+        let copy = id.clone();
         let renewals = async move { renew(&registry, &source, describer, parts, id).await };
         let renewals = Some(host.spawn(renewals));
-        Ok(HeldSnapshot { source: described, failures: 0, _renewals: renewals })
+        Ok(HeldSnapshot { source: described, copy, failures: 0, _renewals: renewals })
     }
 
     async fn swap_in(&self, mut turn: Turn) -> Result<WriteOutcome, Failure> {

@@ -11,6 +11,7 @@ use freshet_host::{Instant, Task};
 use freshet_model::{CopyRequest, LifeId};
 use freshet_namespace::{MAX_RESEND_WAIT, Source, StagedCopy};
 use freshet_storage::receipts::RequestHash;
+use freshet_storage::retention::copies::CopyId;
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
@@ -30,8 +31,9 @@ pub(crate) struct Progress {
     pub staged: StagedCopy,
     /// The request that its snapshot was taken for, with its idempotency key if it has one.
     pub taken_for: Option<(CopyRequest, Option<RequestHash>)>,
-    /// The life of the source that the snapshot is of.
-    pub life: Option<LifeId>,
+    /// The life of the source that the snapshot is of, and the copy that is held to it. A swap gives later
+    /// copies other ids, even if its request is not there to clear this.
+    pub life: Option<(LifeId, CopyId)>,
     /// That snapshot, until all of it is staged.
     pub unstaged: Option<HeldSnapshot>,
     /// What the last staging found damaged or missing, if anything.
@@ -46,6 +48,8 @@ pub(crate) struct Progress {
 /// is left of it.
 pub(crate) struct HeldSnapshot {
     pub source: Source,
+    /// What the source knows the copy as.
+    pub copy: Option<CopyId>,
     /// How often staging it has failed.
     pub failures: u32,
     /// Tells the source so, until it is dropped.

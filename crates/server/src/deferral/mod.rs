@@ -11,7 +11,7 @@
 //! - any from a JavaScript runtime that may send it twice;
 //! - one that repeats a recent request, since it may be a late copy of that;
 //! - a deletion, since HTTP lets transports and proxies send a DELETE twice;
-//! - the start of a copy in the background, whose resend must get a token for the very same copy;
+//! - a copy, whose resend must go on with that very copy, and not with one that was abandoned;
 //! - one that would be refused, since its resend could pass for a duplicate of an earlier call.
 //!
 //! A later attempt is never deferred, since an earlier one may have been applied.
