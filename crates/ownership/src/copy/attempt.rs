@@ -141,13 +141,16 @@ impl<'a> Attempt<'a> {
             // Its turn may come only for its resend, which the source must not take for that of an abandoned call.
             self.ask_source(None).await?;
             self.owned.incoming_copy.note_new_call(self.request);
-        } else if waits
-            && matches!(self.identity, Identity::Keyed { origin: KeyOrigin::Deferral { .. }, .. })
-        {
-            // The source then keeps its last state for this copy, if it is deleted meanwhile.
-            let _ = self.ask_source(None).await;
         }
+        // While this is held, the source would keep its last state for the copy if it were deleted.
+        let announced = match self.identity {
+            Identity::Keyed { origin: KeyOrigin::Deferral { .. }, .. } if waits => {
+                self.ask_source(None).await.ok()
+            }
+            _ => None,
+        };
         let mut turn = self.owned.incoming_copy.take_turn().await;
+        drop(announced);
         // Asked only now, since another attempt may have finished the copy while this one waited.
         if let Some(FinishedCopy { rows, logical_bytes, .. }) = self.recorded_end().await? {
             let upserted = Some(Affected { rows, ids: Vec::new() });
