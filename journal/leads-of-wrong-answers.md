@@ -13,7 +13,7 @@ Testers left these without a script. *Read* means that the code was read, and no
 | An export that met a changed type fails at each resumption | Read: `Export::can_resume` begins it again |
 | An SDK sends `Eq NaN` as null in a delete or a patch | A node cannot tell it from `Eq null`, which the recipes need: the bytes are the same. The SDK also stores a NaN as null, so the filter does take the rows that were written with one |
 | A write by filter misses rows that are written while it runs | Read: it cannot. The sequencer resolves it against the snapshot and all pending entries. The simulation's model has always taken it as one step. The manual now promises that |
-| A word is within `max_token_length` only when composed | LEAD_LENGTH |
+| A word is within `max_token_length` only when composed | Read: `is_too_long` counts the composed form |
 | `["Or", [tokens, ["Not", tokens]]]` highlights a sentence with no match | As documented: a fragment is scored as a document |
 | An `And` with a filter on another attribute marks nothing | As documented: only the parts that search the text count |
 | The CSV cell `{t,f}` becomes `[]string` | No value is changed. `--schema` gives another type |

@@ -81,7 +81,7 @@ impl<'a> TextField<'a> {
                 let analysis = options.analysis();
                 return Ok(Self { name, context, binder, attribute, options, analysis });
             }
-            None if name != "id" && schema.vector_named(name).is_none() => {
+            None if name != "id" && binder.schema.vector_named(name).is_none() => {
                 "attribute not found in schema"
             }
             _ => "`full_text_search` is not enabled for it",
