@@ -237,12 +237,12 @@ impl Owner {
         } else {
             self.namespaces.query(call, query).await?
         };
-        query.check_range(&outcome.answers)?;
         let (now, id_labels) =
             (self.host.now(), work.request.lists_ids.then(|| IdLabels::of(query)));
         let (execution, stages) = (now - work.began, account.stages(now));
         let form =
             (*options, api::Timing { execution, total: work.attempt.waited + execution, stages });
+        query.check_range(&outcome.answers)?;
         if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) {
             let (body, facts) = Facts::render_query(&outcome, form, id_labels);
             return Ok(Reply { facts, ..Reply::ok(body) });

@@ -12,8 +12,6 @@ use base64::engine::general_purpose::STANDARD;
 use parquet::file::metadata::FileMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
-use super::Options;
-
 /// Bounds the walk, since the tables of a damaged schema may share their children.
 const MAX_FIELDS: usize = 100_000;
 const UNITS: [&str; 4] = ["seconds", "milliseconds", "microseconds", "nanoseconds"];
@@ -30,15 +28,18 @@ const FIELD_TYPE: usize = 3;
 const FIELD_CHILDREN: usize = 5;
 const DURATION_UNIT: usize = 0;
 
-/// Fails if two files count one column in different units, or if the namespace may.
-pub(super) fn check_units(paths: &[&Path], options: &Options) -> Result<()> {
-    let Options { declared, by_user, dropped, .. } = options;
+/// Fails if two files count one column in different units, or if its unit in the namespace `is_unknown`.
+pub(super) fn check_units(
+    paths: &[&Path],
+    dropped: &[String],
+    is_unknown: impl Fn(&str) -> bool,
+) -> Result<()> {
     let mut known = BTreeMap::new();
     for path in paths {
         let file = SerializedFileReader::new(File::open(path)?)?;
         for (name, here) in units(file.metadata().file_metadata(), dropped).unwrap_or_default() {
             ensure!(
-                !declared.contains_key(&name) || by_user.contains_key(&name),
+                !is_unknown(&name),
                 "`{name}` counts {here}, and the namespace has it already in an unknown unit: if \
                  that is the same, give its type in --schema"
             );

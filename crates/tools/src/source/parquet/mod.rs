@@ -68,7 +68,9 @@ pub(super) fn survey(paths: &[&Path], options: Options) -> Result<Reader> {
             );
         }
     }
-    durations::check_units(paths, &options)?;
+    let is_unknown =
+        |name: &str| options.declared.contains_key(name) && !options.by_user.contains_key(name);
+    durations::check_units(paths, &options.dropped, is_unknown)?;
     Ok(Reader::new(implied, move |path, bar| Ok(open(path, &options, bar)?.records)))
 }
 
