@@ -28,12 +28,21 @@ const FIELD_TYPE: usize = 3;
 const FIELD_CHILDREN: usize = 5;
 const DURATION_UNIT: usize = 0;
 
-/// Fails if two files count one column in different units.
-pub(super) fn check_units(paths: &[&Path], dropped: &[String]) -> Result<()> {
+/// Fails if two files count one column in different units, or if its unit in the namespace `is_unknown`.
+pub(super) fn check_units(
+    paths: &[&Path],
+    dropped: &[String],
+    is_unknown: impl Fn(&str) -> bool,
+) -> Result<()> {
     let mut known = BTreeMap::new();
     for path in paths {
         let file = SerializedFileReader::new(File::open(path)?)?;
         for (name, here) in units(file.metadata().file_metadata(), dropped).unwrap_or_default() {
+            ensure!(
+                !is_unknown(&name),
+                "`{name}` counts {here}, and the namespace has it already in an unknown unit: if \
+                 that is the same, give its type in --schema"
+            );
             let earlier = *known.entry(name.clone()).or_insert(here);
             ensure!(
                 earlier == here,

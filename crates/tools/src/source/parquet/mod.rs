@@ -45,6 +45,8 @@ struct Column {
 /// What the user has said about the columns.
 pub(super) struct Options {
     pub declared: Declarations,
+    /// Those of them that are not just the namespace's.
+    pub by_user: Declarations,
     /// `None` if the vector is to be guessed.
     pub vectors: Option<Vec<String>>,
     pub dropped: Vec<String>,
@@ -66,7 +68,9 @@ pub(super) fn survey(paths: &[&Path], options: Options) -> Result<Reader> {
             );
         }
     }
-    durations::check_units(paths, &options.dropped)?;
+    let is_unknown =
+        |name: &str| options.declared.contains_key(name) && !options.by_user.contains_key(name);
+    durations::check_units(paths, &options.dropped, is_unknown)?;
     Ok(Reader::new(implied, move |path, bar| Ok(open(path, &options, bar)?.records)))
 }
 
