@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Found by:** a developer, from a lead of an independent tester
+- **Found by:** a developer, by reading
 - **Test:** `erasing_a_tenant_spares_another_whose_prefix_lies_within_its_own` in `crates/freshet/tests/cluster/erasure.rs`
 
 ## How it showed

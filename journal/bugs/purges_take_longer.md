@@ -20,7 +20,7 @@ By comparing the documents with their history, for promise D1 of [the list](../.
 
 ## Fix
 
-None was tried.
+None was tried, for these reasons.
 
 - The default was left, since the history shows a choice of cost. An hour can be set for a cluster or for one namespace: see `a_namespace_can_be_given_an_hour_where_the_default_is_a_day`.
 - No fixed time covers any amount of work on given machines. Only refusing deletes and overwrites while purging is behind could bound it, and that would keep the very rows that should go.

@@ -8,7 +8,7 @@ use freshet_model::{Error, Name, refuse};
 use freshet_storage::head::Generation;
 use serde::{Deserialize, Serialize};
 
-/// One backup. Times are in milliseconds since 1970, by the clock of the machine that took it.
+/// One backup. Times are in milliseconds since 1970, as far as the cluster's store can tell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     /// When it was finished, but later than any earlier backup. This is also its name.

@@ -75,9 +75,10 @@ pub async fn take(
     transfers: &Transfers,
     Options { selection, keep, rekeys }: &Options,
 ) -> Result<Taken, Error> {
-    let began = archive.host.wall_time();
     // A mistyped URL must not pass for a cluster that has lost its namespaces.
     let (roster, _) = read_roster(source).await.map_err(unavailable)?;
+    // The store has now told its time. A clock that is ahead must not make `--keep` remove more.
+    let began = source.time_of_day();
     let is_known = |name: &&String| features::ALL.iter().any(|feature| feature.name == **name);
     if let Some(feature) = roster.features.iter().find(|name| !is_known(name)) {
         refuse!("the cluster has the feature `{feature}` on, which this build lacks");
@@ -98,7 +99,7 @@ pub async fn take(
         let inventory = backup.inventory.into_inner();
 
         let (namespaces, failures) = lines(previous, selection, results);
-        let time = unused_time(archive).await?;
+        let time = unused_time(archive, source.time_of_day()).await?;
         let follows = history.times.last().copied();
         let catalog = Catalog { time, began, follows, source: source.location(), namespaces };
         lock.create(&archive.bucket, &catalog_key(time), envelope::encode(&catalog)).await?;
@@ -144,10 +145,10 @@ async fn list_names(
 }
 
 /// The time of day, but later than that of any catalog, even one that is damaged or was never finished.
-async fn unused_time(archive: &Archive) -> Result<i64, Error> {
+async fn unused_time(archive: &Archive, now: i64) -> Result<i64, Error> {
     let listed = list_all(&archive.bucket, CATALOGS).await?;
     let last = listed.iter().filter_map(|it| parse_catalog_key(&it.key)).max();
-    Ok(archive.host.wall_time().max(last.unwrap_or(0) + 1))
+    Ok(now.max(last.unwrap_or(0) + 1))
 }
 
 /// The new catalog's lines, and the failures. What was not looked at stays, so that every backup is whole.

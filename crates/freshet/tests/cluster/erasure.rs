@@ -164,9 +164,11 @@ async fn erasing_reaches_a_restore_that_was_cut_short_after_a_purge() {
 async fn erasing_a_tenant_spares_another_whose_prefix_lies_within_its_own() {
     let tenants = Tenants::start().await;
     tenants.mint("labs --access write --prefix acme-labs-").await;
-    tenants.mint("acme --access write --prefix other-").await;
-    let file = std::fs::read_to_string(tenants.file()).unwrap();
-    std::fs::write(tenants.file(), file.replace("other-", "acme-")).unwrap();
+    let read = || std::fs::read_to_string(tenants.file()).unwrap();
+    let labs = read();
+    std::fs::write(tenants.file(), "").unwrap();
+    tenants.mint("acme --access write --prefix acme-").await;
+    std::fs::write(tenants.file(), read() + &labs).unwrap();
     let cluster = &tenants.cluster;
     let claims = async || format!("{:?}", cluster.objects("prefixes/").await.unwrap());
     until_true("it is noted", async || claims().await.matches("/acme-").count() == 2).await;
