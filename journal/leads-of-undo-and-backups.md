@@ -5,7 +5,7 @@ Independent testers of `f7ab0146` left notes that they had not reproduced. This 
 ## The seed 9000000000083100340
 
 On `f7ab0146` it said that a restored segment held an old version of a row. **The check was wrong.** The row was the last of its block, and the check decodes cells until one makes no sense.
-The next block's length and checksum happened to pass for two more cells, of which one held a number. The first had no value at all, so the check now stops at such a cell.
+The next block's length and checksum happened to pass for two more cells, of which one held a number. The first had no value at all, so the check now stops at such a cell. With that change alone, the seed passes on `f7ab0146`.
 
 ## Undoing and purges
 
