@@ -63,7 +63,7 @@ pub enum Error {
     /// write. Nothing was done, and a further resend would fare no better.
     #[error(
         "the write may or may not have been applied: the same request was applied recently, or the \
-         record of that was lost with a deleted namespace. This attempt, which changed nothing, may be \
+         record of that is lost. This attempt, which changed nothing, may be \
          its resend. To write it regardless, send it with a new `Idempotency-Key` and \
          `X-Stainless-Retry-Count: 0`"
     )]

@@ -97,3 +97,22 @@ async fn the_key_that_a_name_used_to_have_neither_blocks_nor_endangers_its_next_
     assert_eq!(send(cluster, "deletion", "DELETE", PATH, &json!({})).await, 200);
     matter.check(&client).await;
 }
+
+#[tokio::test]
+async fn no_attempt_without_a_key_brings_back_a_namespace_that_was_deleted_with_its_log_unread() {
+    let cluster = &start(1).await;
+    let client = cluster.client(0);
+    cluster.indexer(0).terminate().await;
+    let mut matter = create(&client, "matter", "key").await;
+    let write = matter.batch([1], 2).to_string();
+    let counted = |count| client.clone().with_header("x-stainless-retry-count", count);
+    for sender in [client.clone(), counted("1")] {
+        assert_eq!(sender.send("POST", PATH, write.clone()).await.unwrap().status, 200);
+    }
+    restart_without(cluster, "key").await;
+    matter.delete_namespace(&client).await;
+    for sender in [client.clone(), counted("0")] {
+        assert_eq!(sender.send("POST", PATH, write.clone()).await.unwrap().status, 503);
+    }
+    assert_eq!(status_of_query(&client, "matter").await, 404);
+}

@@ -27,15 +27,22 @@ use crate::replica::Update;
 pub(crate) struct Salvage {
     /// The objects of receipts that it does without.
     pub lost: Vec<ObjectId>,
-    /// The receipts of a log that is not loaded. No gap is among them, since that would refuse the repair.
-    pub logged: Vec<Receipt>,
+    /// A gap for each of those, and the receipts of a log that is not loaded. That log's gaps are left out,
+    /// since no deletion or setting that was applied has its receipt there.
+    pub receipts: Vec<Receipt>,
 }
 
 impl Salvage {
     pub fn new(lost: &[ReceiptsInfo], unloaded: &[Receipt]) -> Self {
         let logged = unloaded.iter().filter(|it| !matches!(it.kind, Kind::Gap(_))).cloned();
-        Self { lost: lost.iter().map(|info| info.object).collect(), logged: logged.collect() }
+        let receipts = logged.chain(gaps_for(lost)).collect();
+        Self { lost: lost.iter().map(|info| info.object).collect(), receipts }
     }
+}
+
+/// What stands for the `lost` objects.
+pub(crate) fn gaps_for(lost: &[ReceiptsInfo]) -> impl Iterator<Item = Receipt> {
+    lost.iter().map(|info| Receipt::gap(Gap::Lost, info.last_issued))
 }
 
 /// The receipts in the tail, and in all the head's objects but the `lost`. The caller holds the

@@ -16,8 +16,8 @@
 //! on has changed since, it is refused unless it changes nothing. An answer that rows remain asks for the same
 //! request again, and so does not count.
 //!
-//! While the receipts have a [gap](Receipt::gap), any resend may be that of a forgotten attempt, and so
-//! is ambiguous too. A first attempt is applied, since a deleted namespace must be loaded again.
+//! While the receipts have a [gap](Receipt::gap), any attempt may belong to a call that was applied and forgotten.
+//! Only a key with a count of 0 is taken for a new call, and an SDK's first attempt is deferred to get that.
 
 use freshet_model::{Error, WriteOutcome};
 use freshet_storage::age::Age;
@@ -43,7 +43,8 @@ pub(crate) enum Verdict {
     Apply,
     /// It may be the resend of an attempt that had this effect.
     Ambiguous(Effect),
-    /// It may be a late copy of an attempt that changed nothing, so it must change nothing either.
+    /// It may be a late copy of an attempt that changed nothing, or have been overtaken by one whose receipt
+    /// is missing, so it must change nothing.
     /// If its client is still there, it can send the next count.
     MayBeLate,
     /// It has neither a key nor a count, and may be a duplicate, so it must change nothing.
@@ -82,9 +83,17 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
             }
         }
     };
-    let is_unknown = verdict == Verdict::Apply && table.has_gap(now) && identity.may_fall_in_gap();
-    let verdict = if is_unknown { Verdict::Ambiguous(Effect::UNKNOWN) } else { verdict };
+    let is_unknown = verdict == Verdict::Apply && table.has_gap(now);
+    let verdict = if is_unknown { judge_in_gap(identity) } else { verdict };
     table.check_room(identity).map(|()| verdict)
+}
+
+fn judge_in_gap(identity: Identity) -> Verdict {
+    match identity {
+        Identity::Keyed { retry_count: Some(0), .. } => Verdict::Apply,
+        Identity::Numbered { retry_count: 0, .. } => Verdict::MayBeLate,
+        _ => Verdict::Ambiguous(Effect::UNKNOWN),
+    }
 }
 
 fn judge_anonymous(table: &ReceiptTable, request: RequestHash, reach: Reach, now: Age) -> Verdict {

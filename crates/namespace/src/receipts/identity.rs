@@ -102,14 +102,14 @@ impl Identity {
         self.may_be_resend() && !matches!(self, Self::Anonymous { .. })
     }
 
-    /// Whether it is taken for the resend of an attempt whose receipt is missing. Only a count of 0 says
-    /// that a key is not.
-    pub fn may_fall_in_gap(self) -> bool {
-        match self {
-            Self::Keyed { retry_count, .. } => retry_count != Some(0),
-            Self::Numbered { .. } => self.may_be_resend(),
-            Self::Anonymous { .. } => false,
-        }
+    /// Whether it has a count of 0, or neither a count nor a key.
+    pub(crate) fn may_be_first(self) -> bool {
+        matches!(
+            self,
+            Self::Keyed { retry_count: Some(0), .. }
+                | Self::Numbered { retry_count: 0, .. }
+                | Self::Anonymous { .. }
+        )
     }
 
     /// Its request, if that may be applied again while nothing else has changed. A change `is_idempotent` if its

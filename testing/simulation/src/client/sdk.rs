@@ -162,6 +162,22 @@ impl Client {
         attempt
     }
 
+    /// The first attempt of an SDK that fetches deferred answers, and its fetch. Neither is retried or recorded.
+    pub async fn send_deferrable(
+        &self,
+        namespace: &str,
+        operation: &Operation,
+    ) -> Attempt<(u16, Value)> {
+        let send = |call| {
+            let request = (Sdk::Fetching.request(&call, 0), Socket::Open);
+            exchange(self.fleet.clone(), self.any_node(), request, CALM_PATIENCE)
+        };
+        match send(Call::of(namespace, operation)).await {
+            Attempt::Answered((202, location)) => send(fetch_of(&location)).await,
+            attempt => attempt,
+        }
+    }
+
     /// One attempt at one node, unrecorded, whose client has closed its connection already.
     pub async fn send_abandoned(
         &self,

@@ -180,3 +180,68 @@ fn a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hu
         },
     );
 }
+
+#[test]
+fn an_sdk_loads_a_namespace_again_at_once_after_a_deletion_that_lost_receipts() {
+    tell(
+        |_| {},
+        async |client| {
+            assert!(!is_brought_back(client, FIRST_KEY, true).await);
+            // The second is too large for a token.
+            for ids in [0..1, 1..100] {
+                let write = upsert(client, ids, 0);
+                assert!(matches!(
+                    client.send_deferrable("broken", &write).await,
+                    Attempt::Answered(_)
+                ));
+            }
+            assert_eq!(client.insist(0, "broken", &READ).await.0.rows().len(), 100);
+        },
+    );
+}
+
+#[test]
+fn a_duplicate_deletion_whose_receipt_is_lost_spares_the_next_namespace() {
+    for key in [None, Some(1_001)] {
+        tell(
+            |plan| plan.indexers = 0,
+            async |client| {
+                let storage = &client.fleet.world.storage;
+                let delete = || client.attempt(0, "broken", &Operation::Delete, key, CALM_PATIENCE);
+                client.insist(1_002, "broken", &upsert(client, [1], 0)).await;
+                assert_eq!(delete().await, Attempt::Answered(Answer::Yes));
+                client.insist(1_003, "broken", &upsert(client, [2], 0)).await;
+                let keys = storage.objects.contents().into_keys();
+                keys.filter(|it| it.contains("/receipts/"))
+                    .for_each(|it| storage.overwrite(&it, None));
+                client.fleet.replace_all().await;
+                client.fleet.settle().await;
+                assert_eq!(delete().await, Attempt::Unknown);
+                assert_eq!(client.insist(0, "broken", &READ).await.0.rows().len(), 1);
+            },
+        );
+    }
+}
+
+/// Its resend was applied, and then lost. Nothing tells the first attempt from a new load's.
+#[test]
+#[should_panic(expected = "known bug deletion_forgets_receipts")]
+fn a_late_first_attempt_with_a_key_does_not_bring_back_a_namespace_whose_log_was_lost() {
+    tell(
+        |_| {},
+        async |client| {
+            let send = |count: u16| {
+                let request =
+                    http::Request::post("/v2/namespaces/broken").header("idempotency-key", 1_001);
+                let body = json!({"upsert_rows": [{"id": 20, "vector": [1, 2, 3, 4]}], "distance_metric": "euclidean_squared"});
+                crate::keys::send(client, 0, request.header("x-stainless-retry-count", count), body)
+            };
+            let resend = async {
+                assert_eq!(send(1).await, 200);
+                Attempt::Answered(Answer::Yes)
+            };
+            delete_after_a_loss(client, FIRST_KEY, resend).await;
+            assert_ne!(send(0).await, 200, "known bug deletion_forgets_receipts");
+        },
+    );
+}

@@ -218,7 +218,7 @@ impl GroupCommit {
     /// The same, by what could be had of a damaged namespace's receipts.
     pub async fn judge_with(
         &mut self,
-        Salvage { lost, logged }: &Salvage,
+        Salvage { lost, receipts }: &Salvage,
         identity: Identity,
     ) -> Result<Verdict, Error> {
         if !self.has_inherited_receipts {
@@ -228,7 +228,7 @@ impl GroupCommit {
             self.receipt_memory.transfer(Share::current().tenant);
             self.receipt_memory.inherit(self.sequencer.receipts.bytes());
         }
-        logged.iter().for_each(|receipt| self.sequencer.receipts.remember(receipt.clone()));
+        receipts.iter().for_each(|receipt| self.sequencer.receipts.remember(receipt.clone()));
         let verdict = judge(&self.sequencer.receipts, identity, self.tenure.age())?;
         if !matches!(verdict, Verdict::Repeat(_)) {
             self.check_receipt_memory()?;

@@ -16,7 +16,7 @@ use freshet_host::Instant;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::{Deletion, ReceiptsInfo};
-use freshet_storage::receipts::{Gap, Receipt};
+use freshet_storage::receipts::Receipt;
 use freshet_storage::retention::purging::PurgeRequest;
 use tokio::sync::oneshot;
 
@@ -32,7 +32,7 @@ use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::renewals::counts_copies;
 use crate::owner::retention::{check_room, chosen_period};
 use crate::owner::saved_receipts::{
-    Salvage, find_lost_receipts, find_unloaded_receipts, store_receipts,
+    Salvage, find_lost_receipts, find_unloaded_receipts, gaps_for, store_receipts,
 };
 use crate::owner::tenure::Tenure;
 use crate::owner::{overdue, purge};
@@ -56,7 +56,7 @@ impl Writer {
         Box::pin(deletion::prepare(&self.tenure, call.deadline)).await?;
         let (lost, mut unloaded_receipts) = self.survey_receipts(call, true).await?;
         let salvage = Salvage::new(&lost, &unloaded_receipts);
-        unloaded_receipts.extend(lost.iter().map(|info| Receipt::gap(Gap::Lost, info.last_issued)));
+        unloaded_receipts.extend(gaps_for(&lost));
         let allowed = |state: &State| match state.documents {
             Documents::Absent if lost.is_empty() => Err(not_found(&call.name)),
             _ => state.properties.check_writable().map(|()| true),
@@ -172,7 +172,7 @@ impl Writer {
         let describe = async { Ok(describe().as_ref().map(descriptions::encode)) };
         let mut salvage = Salvage::default();
         if update.read_only == Some(false) {
-            let (lost, unloaded) = self.survey_receipts(call, !identity.may_fall_in_gap()).await?;
+            let (lost, unloaded) = self.survey_receipts(call, identity.may_be_first()).await?;
             salvage = Salvage::new(&lost, &unloaded);
         }
         self.change(call, identity, &salvage, allowed, describe, || Change::Metadata(update)).await
