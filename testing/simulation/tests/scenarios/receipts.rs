@@ -138,15 +138,14 @@ fn a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace() {
     );
 }
 
-/// Its resend was applied, and then lost. Nothing tells the first attempt from a new write.
+/// Its resend was applied, and then lost.
 #[test]
-#[should_panic(expected = "known bug deletion_forgets_receipts")]
 fn a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted() {
     tell(
         |_| {},
         async |client| {
             let is_back = is_brought_back(client, FIRST_KEY, true).await;
-            assert!(!is_back, "known bug deletion_forgets_receipts");
+            assert!(!is_back);
         },
     );
 }
@@ -169,9 +168,10 @@ fn a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hu
                 client.fleet.settle().await;
                 for header in headers {
                     let late = client.send_abandoned(0, "broken", &write, header).await;
-                    // A key with no count may be a resend, which needs no probe to be refused.
-                    let is_keyed = header == headers[1];
-                    let expected = if is_keyed { Attempt::Unknown } else { Attempt::Refused(503) };
+                    // Any attempt with no count may be a resend, whose outcome is unknown.
+                    let has_no_count = header != headers[0];
+                    let expected =
+                        if has_no_count { Attempt::Unknown } else { Attempt::Refused(503) };
                     assert_eq!(late, expected, "{header:?}");
                 }
                 assert_eq!(client.insist(0, "broken", &READ).await.0, Answer::Absent);

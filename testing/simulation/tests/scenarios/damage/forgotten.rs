@@ -42,14 +42,20 @@ async fn check_only_resends_are_refused(rig: &Rig, id: u64, retry_count: Option<
     let deleted = rig.world.now();
     // The second time, the gap is read from the bucket.
     for _ in 0..2 {
-        for marks in [(Some(id), retry_count), (Some(id), Some(1)), (None, Some(1))] {
+        for marks in [
+            (Some(id), retry_count),
+            (Some(id), Some(1)),
+            (None, Some(1)),
+            (None, Some(0)),
+            (None, None),
+        ] {
             assert_eq!(attempt(rig, id, marks).await, 503, "{marks:?}");
         }
         rig.restart_node().await;
         assert_eq!(rig.rows(NAME).await, Err(404));
     }
-    for (id, marks) in [(10, (None, None)), (11, (None, Some(0))), (12, (Some(12), Some(0)))] {
-        assert_eq!(attempt(rig, id, marks).await, 200, "{marks:?}");
+    for id in 10..13 {
+        assert_eq!(attempt(rig, id, (Some(id), Some(0))).await, 200);
     }
     assert_eq!(attempt(rig, 12, (Some(12), Some(1))).await, 200, "it has a receipt");
     sleep(deleted + ms(250_000) - rig.world.now()).await;
@@ -58,6 +64,8 @@ async fn check_only_resends_are_refused(rig: &Rig, id: u64, retry_count: Option<
     sleep(ms(80_000)).await;
     assert_eq!(attempt(rig, 13, (Some(13), None)).await, 200);
     assert_eq!(attempt(rig, 14, (None, Some(1))).await, 200);
+    assert_eq!(attempt(rig, 15, (None, Some(0))).await, 200);
+    assert_eq!(attempt(rig, 16, (None, None)).await, 200);
 }
 
 #[test]

@@ -89,15 +89,17 @@ const IMPORT_KEY: &str = "load";
 
 impl Rig {
     /// Through the first node that runs. Resends for a while as long as the answer is a 503.
-    /// A repeat that is taken for a duplicate is sent again as an SDK would send it.
+    /// A repeat that is taken for a duplicate is sent again as an SDK would send it. One with no key that
+    /// meets a gap in the receipts is sent again as its refusal says.
     async fn call(&self, method: &str, path: &str, body: Value, key: Option<&str>) -> (u16, Value) {
         let door = self.fleet.addresses().find(|it| self.fleet.node(*it).is_some()).unwrap();
         let (host, node) =
             (self.fleet.computer(door).unwrap().host(), self.fleet.node(door).unwrap());
         let mut has_count = key == Some(IMPORT_KEY);
+        let mut key = key.map(String::from);
         for _ in 0..20 {
             let mut request = http::Request::builder().method(method).uri(path);
-            if let Some(key) = key {
+            if let Some(key) = &key {
                 request = request.header("idempotency-key", key);
             }
             if has_count {
@@ -108,6 +110,12 @@ impl Rig {
             let reply = host.spawn(async move { node.handle(request).await }).await;
             if reply.status() == 409 && key.is_none() && !has_count {
                 has_count = true;
+                continue;
+            }
+            if key.is_none()
+                && String::from_utf8_lossy(reply.body()).contains("To write it regardless")
+            {
+                (key, has_count) = (Some(format!("{:?}", self.world.now())), true);
                 continue;
             }
             if reply.status() != 503 {
