@@ -20,7 +20,6 @@ use crate::load_turns::LoadTurns;
 use crate::pins::Pins;
 use crate::put_budget::PutBudget;
 use crate::recall::Budget;
-use crate::receipts::expired::ExpiredReceipts;
 use crate::receipts::inherited::InheritedReceipts;
 use crate::receipts::presence::ClockReading;
 use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
@@ -34,8 +33,6 @@ pub(crate) const SETTLE_LIMIT: Duration = Duration::from_secs(120);
 /// The pause between rounds of settling, each of which has quick retries of its own.
 const SETTLE_PAUSE: Duration = Duration::from_millis(100);
 
-/// Expired receipts may take one part in this many of what a key may have for receipts.
-const EXPIRED_RECEIPTS_ONE_IN: u64 = 8;
 /// Folds are put off only while the backlogs have less than one part in this many of their memory.
 const LATE_TAILS_ONE_IN: u64 = 8;
 
@@ -74,7 +71,6 @@ pub struct Context {
     /// For parsing and binding writes where they arrive.
     pub inline_writes: InlineBudget,
     pub(crate) put_budget: PutBudget,
-    pub(crate) expired_receipts: ExpiredReceipts,
     pub(crate) inherited_receipts: InheritedReceipts,
 }
 
@@ -97,9 +93,6 @@ impl Context {
         let inherited_receipts = InheritedReceipts::default();
         Self {
             process_id: host.random(),
-            expired_receipts: ExpiredReceipts::new(
-                memory.largest_bytes(Pool::Receipts) / EXPIRED_RECEIPTS_ONE_IN,
-            ),
             started: host.now(),
             put_budget: PutBudget::new(settings.log_put_budget),
             // Each audit of the cache notes again what is still there.

@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cleanup::census;
 use crate::cleanup::dead_pulses;
+use crate::cleanup::ended_digests;
 use crate::cleanup::live_keys;
 use crate::cleanup::sweep::Sweeper;
 use crate::controller::handover;
@@ -99,6 +100,7 @@ impl Namespaces {
             _ = futures::join!(audits, revocations)
         }));
         host.detach(vital::task("sweeps", sweeper.clone().run()));
+        host.detach(vital::task("digests", ended_digests::run(registry.context.clone())));
         host.detach(vital::task("census", census::run(registry.context.clone())));
         host.detach(vital::task("live keys", live_keys::run(registry.context.clone())));
         host.detach(vital::task("dead pulses", dead_pulses::run(registry.context.clone())));

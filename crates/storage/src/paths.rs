@@ -22,6 +22,8 @@ pub const NAMES: &str = "names/";
 pub const NAMESPACES: &str = freshet_bucket::NAMESPACES;
 /// Holds every marker.
 pub const MARKERS: &str = "chores/";
+/// Holds every [digest](crate::receipts::digest).
+pub const DIGESTS: &str = "digests/";
 /// Holds the audit log, if it is kept in the bucket.
 pub const AUDIT: &str = "audit/";
 /// Holds the nodes' totals of requests.
@@ -67,6 +69,20 @@ pub fn time_of_records(key: &str) -> Option<i64> {
     let (time, _token) = key.strip_suffix(".jsonl.gz")?.split_once('/')?.1.rsplit_once('-')?;
     let time: Timestamp = format!("{}Z", time.replace('-', "").replace('/', "T")).parse().ok()?;
     Some(time.as_millisecond())
+}
+
+/// A digest that ends at the time `until`. They sort by that.
+pub fn digest(until: i64, ObjectId(id): ObjectId) -> String {
+    format!("{DIGESTS}{until:015}-{id:032x}")
+}
+
+/// Whether `key` is that of a [`digest`].
+pub fn is_digest(key: &str) -> bool {
+    let respelled = || {
+        let (until, id) = key.strip_prefix(DIGESTS)?.split_once('-')?;
+        Some(digest(until.parse().ok()?, ObjectId(u128::from_str_radix(id, 16).ok()?)))
+    };
+    respelled().is_some_and(|it| it == key)
 }
 
 /// One of the namespace's markers.

@@ -8,6 +8,7 @@ pub(crate) mod collect;
 pub(crate) mod copy;
 mod deletion;
 pub(crate) mod description;
+pub(crate) mod digests;
 pub(crate) mod early_receipts;
 pub(crate) mod ending;
 pub(crate) mod fence;

@@ -37,6 +37,7 @@ use crate::context::Context;
 use crate::failure::{Failure, unsettled};
 use crate::feed::Feed;
 use crate::owner::backlog::Backlog;
+use crate::owner::digests::Digesting;
 use crate::owner::early_receipts::EarlyReceipts;
 use crate::owner::ending::{EndSignal, Ending};
 use crate::owner::fence::Fence;
@@ -83,6 +84,7 @@ pub struct Tenure {
     pub(crate) fence: Fence,
     pub(crate) renewals: Renewals,
     pub(super) spreader: Spreader,
+    pub(crate) digesting: Digesting,
     /// Until the earlier owners' receipts are loaded.
     pub(crate) early_receipts: Mutex<Option<EarlyReceipts>>,
     /// The generation of the last head that was sent to the bucket.
@@ -147,6 +149,7 @@ impl Tenure {
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(age, now),
             renewals: Renewals::new(&saved.head.copies, age),
+            digesting: Digesting::default(),
             early_receipts: Mutex::default(),
             feed: Feed::new(replica.clone(), &saved.head, handed_over_at),
             sent_generation: AtomicU64::new(saved.head.generation.0),

@@ -88,6 +88,12 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
     table.check_room(identity).map(|()| verdict)
 }
 
+/// Whether a receipt shows that the same request was applied. That says more than a digest can.
+pub(crate) fn has_receipt(table: &ReceiptTable, identity: Identity, now: Age) -> bool {
+    let Identity::Numbered { request, .. } = identity else { return false };
+    table.numbered(request, now).any(|(_, effect)| effect.is_some())
+}
+
 fn judge_in_gap(identity: Identity) -> Verdict {
     match identity {
         Identity::Keyed { retry_count: Some(0), .. } => Verdict::Apply,

@@ -6,7 +6,6 @@
 
 pub(crate) mod descriptions;
 pub(crate) mod duplicates;
-pub(crate) mod expired;
 pub(crate) mod identity;
 pub(crate) mod inherited;
 pub(crate) mod last_changes;

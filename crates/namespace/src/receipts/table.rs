@@ -35,8 +35,6 @@ pub(crate) struct ReceiptTable {
     /// When the last receipt was issued that is missing.
     end_of_gap: Option<Age>,
     pub last_changes: LastChanges,
-    /// The changes that have yet to be noted for [after their receipts](super::expired), with when those expire.
-    pub unnoted: Vec<(RequestHash, Age, Effect)>,
 }
 
 #[derive(Default)]
@@ -75,7 +73,6 @@ impl ReceiptTable {
             spans: BTreeMap::new(),
             end_of_gap: None,
             last_changes: LastChanges::default(),
-            unnoted: Vec::new(),
         }
     }
 
@@ -132,12 +129,6 @@ impl ReceiptTable {
     /// Receipts may come in any order, but one with an answer must come before its outline.
     pub fn remember(&mut self, receipt: Receipt) {
         let (bytes, Receipt { issued, kind }) = (receipt.memory_bytes(), receipt);
-        let expiry = issued + self.window;
-        self.unnoted.extend(match kind {
-            Kind::Keyed { key, .. } => Some((key, expiry, Effect::UNKNOWN)),
-            Kind::Numbered { request, effect, .. } => effect.map(|it| (request, expiry, it)),
-            Kind::Gap(_) => None,
-        });
         let span = self.spans.entry(self.end_of_span(issued)).or_default();
         match kind {
             Kind::Keyed { key, answer } => {

@@ -2,5 +2,6 @@
 
 pub(crate) mod census;
 pub(crate) mod dead_pulses;
+pub(crate) mod ended_digests;
 pub(crate) mod live_keys;
 pub(crate) mod sweep;

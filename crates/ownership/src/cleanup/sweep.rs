@@ -209,6 +209,8 @@ impl Sweeper {
             _ = tenure.ended() => return Err(no_longer_owner().into()),
             adopted = collector.adopt_orphans() => drop(adopted?),
         }
+        // A release would cut that short at every visit.
+        let _ = host.timeout(OPEN_LIMIT, tenure.await_digest()).await;
         // An owner that has been replaced judges orphans by an old head.
         tenure.before_reply(Aspect::Settings, host.now() + OPEN_LIMIT).await?;
         for marker in others {

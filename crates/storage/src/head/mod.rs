@@ -41,6 +41,7 @@ use crate::head::restores::Restores;
 use crate::paths::{self};
 pub use crate::position::Generation;
 use crate::position::{Epoch, Position};
+use crate::receipts::digest::Digests;
 use crate::retention::copies::{Copies, FinishedCopy};
 use crate::retention::loan::Loan;
 use crate::retention::purging::{PurgeRequest, Purging};
@@ -82,6 +83,9 @@ pub struct Head {
     pub contents: Option<Contents>,
     /// The objects holding the receipts of the log before `position`, oldest first.
     pub receipts: Vec<ReceiptsInfo>,
+    /// What stays of earlier receipts. A deletion keeps it.
+    #[serde(default, skip_serializing_if = "Digests::is_empty")]
+    pub digests: Digests,
     /// The hidden rows of some of the segments, if working them out would slow an open.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<CheckpointInfo>,
@@ -291,6 +295,7 @@ impl Head {
             ahead_of_floor: None,
             contents: None,
             receipts: vec![],
+            digests: Digests::default(),
             checkpoint: None,
             purging: Purging::default(),
             age: Age::default(),
@@ -547,6 +552,12 @@ impl Head {
     /// Whether `object` is among the head's objects of receipts.
     pub fn names_receipts(&self, object: ObjectId) -> bool {
         self.receipts.iter().any(|info| info.object == object)
+    }
+
+    /// The objects of receipts for which no digest is known to stand.
+    pub fn undigested_receipts(&self) -> &[ReceiptsInfo] {
+        let last = self.receipts.iter().position(|info| Some(info.object) == self.digests.through);
+        &self.receipts[last.map_or(0, |index| index + 1)..]
     }
 
     /// The stored size is even exactly when the namespace exists, so listing reads no heads.

@@ -81,7 +81,7 @@ pub enum KeptAnswer {
 
 /// A checksum of what a write told its client that it did, which holds none of the ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Effect(u32);
+pub struct Effect(pub(super) u32);
 
 impl Effect {
     /// Stands for an effect that was not recorded, or for several that differ.
@@ -173,6 +173,15 @@ impl Receipt {
     /// Whether it goes by a retry count.
     pub fn is_numbered(&self) -> bool {
         matches!(self.kind, Kind::Numbered { .. })
+    }
+
+    /// The hash that a resend would be found by, and what was done. `None` if a resend could not repeat that.
+    pub fn change(&self) -> Option<(RequestHash, Effect)> {
+        match self.kind {
+            Kind::Keyed { key, .. } => Some((key, Effect::UNKNOWN)),
+            Kind::Numbered { request, effect, .. } => Some((request, effect?)),
+            Kind::Gap(_) => None,
+        }
     }
 
     pub(crate) fn may_hold_ids(&self) -> bool {

@@ -21,6 +21,7 @@ mod cut_links;
 mod damage;
 mod deadly_requests;
 mod deferrals;
+mod digests;
 mod erasure;
 mod fencing;
 mod followers;

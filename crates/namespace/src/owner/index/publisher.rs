@@ -33,6 +33,7 @@ use super::publish::{Finished, Replaces, publish};
 use super::schedule::{Facts, JobKind, NewJob, Plan, Schedule};
 use super::tombstones::KeptFor;
 use crate::owner::collect::Collector;
+use crate::owner::digests;
 use crate::owner::head_change::expire_points;
 use crate::owner::saved_receipts::store_receipts;
 use crate::owner::tenure::Tenure;
@@ -77,9 +78,14 @@ impl PublisherHandle {
             awaited_at: awaited_at.subscribe(),
             hastened: tenure.hastened.subscribe(),
             tenure: tenure.clone(),
-            collector,
+            collector: collector.clone(),
         };
         tenure.run_until_ended(publisher.run());
+        let digested = tenure.clone();
+        tenure.run_until_ended(async move {
+            let Err(error) = digests::run(&digested, &collector).await;
+            error
+        });
         Self { is_retiring, awaited_at }
     }
 
@@ -146,6 +152,7 @@ impl Publisher {
         // Under the head's lock, the replica is in line with the head.
         let saved = self.tenure.head.lock().await;
         let (position, receipts) = (saved.head.position, saved.head.receipts.clone());
+        let undigested = &receipts[receipts.len() - saved.head.undigested_receipts().len()..];
         let checkpointed = saved.head.checkpoint.clone().map_or(Vec::new(), |info| info.segments);
         let purging = saved.head.purging.clone().hastened(*self.hastened.borrow_and_update());
         let expiry = self.tenure.next_expiry(&saved.head);
@@ -179,23 +186,24 @@ impl Publisher {
         let merge_limit_bytes = merge_limit_bytes(&self.tenure);
         let next_look = self.awaits_upgrade(&state).then(|| now + UPGRADE_POLL_PERIOD);
         let is_retiring = *self.is_retiring.borrow_and_update();
-        let Plan { jobs, expired_receipts, indexed_request, alarm } = self.schedule.plan(&Facts {
-            now,
-            wall_time,
-            purging: &purging,
-            merges_know_of: merges.clone().fold(indexed_to, Ord::min),
-            tail: &state.tail,
-            segments: &self.shapes(&state, &checkpointed),
-            receipts: &receipts,
-            running_folds: &self.folds.iter().map(Running::entries).collect::<Vec<_>>(),
-            running_merges: merges.count(),
-            is_checkpointing: running().any(|it| matches!(it, Replaces::Checkpoint { .. })),
-            is_finishing_purge: running().any(|it| matches!(it, Replaces::PurgeRequest)),
-            indexers: &self.indexers(),
-            backlog_limit_bytes,
-            merge_limit_bytes,
-            is_retiring,
-        });
+        let Plan { jobs, mut expired_receipts, indexed_request, alarm } =
+            self.schedule.plan(&Facts {
+                now,
+                wall_time,
+                purging: &purging,
+                merges_know_of: merges.clone().fold(indexed_to, Ord::min),
+                tail: &state.tail,
+                segments: &self.shapes(&state, &checkpointed),
+                receipts: &receipts,
+                running_folds: &self.folds.iter().map(Running::entries).collect::<Vec<_>>(),
+                running_merges: merges.count(),
+                is_checkpointing: running().any(|it| matches!(it, Replaces::Checkpoint { .. })),
+                is_finishing_purge: running().any(|it| matches!(it, Replaces::PurgeRequest)),
+                indexers: &self.indexers(),
+                backlog_limit_bytes,
+                merge_limit_bytes,
+                is_retiring,
+            });
         jobs.into_iter().for_each(|job| self.start(job, &state, &purging, merge_limit_bytes));
         // While there is a tail, its fold will bring the head up to date.
         let dates = purging.dates_of(&state.documents.with_hidden_rows(), wall_time);
@@ -203,6 +211,7 @@ impl Publisher {
             state.tail.is_empty() && (position != state.end || dates != purging.hidden_since);
         drop(state);
         let (finished, any_failed) = self.take_finished(now, indexed_to);
+        self.tenure.digest_first(&mut expired_receipts, undigested);
         let has_news = !finished.is_empty() || !expired_receipts.is_empty();
         if !has_news && indexed_request.is_none() && !is_head_behind {
             return Ok(if any_failed {

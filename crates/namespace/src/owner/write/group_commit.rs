@@ -24,11 +24,12 @@ use super::resolve::{Resolution, Resolved};
 use super::sequencer::{Candidate, Sequencer};
 use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
+use crate::owner::digests::Earlier;
 use crate::owner::saved_receipts::{Salvage, load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
 use crate::put_budget::{Hold, Pace};
 use crate::receipts::descriptions;
-use crate::receipts::duplicates::{Answer, Verdict, filed_as, judge};
+use crate::receipts::duplicates::{Answer, Verdict, filed_as, has_receipt, judge};
 use crate::receipts::identity::Identity;
 use crate::receipts::presence::Presence;
 use crate::receipts::table::{self as receipt_table, SPANS_PER_WINDOW};
@@ -189,11 +190,6 @@ impl GroupCommit {
 
     /// Brings the charge for the receipts up to date. None may be forgotten, so it cannot be refused.
     pub fn charge_receipts(&mut self) {
-        let Tenure { context, name, clock, .. } = &*self.tenure;
-        let now = context.host.now();
-        for (hash, expiry, effect) in std::mem::take(&mut self.sequencer.receipts.unnoted) {
-            context.expired_receipts.remember(name, hash, (clock.time_of(expiry), effect), now);
-        }
         let (bytes, charged) = (self.sequencer.receipts.bytes(), self.receipt_memory.bytes());
         if bytes > charged {
             self.receipt_memory.force(bytes - charged);
@@ -211,8 +207,8 @@ impl GroupCommit {
 
     /// Decides by the receipts whether an attempt may be applied. The verdict holds for as long as
     /// the lock is held.
-    pub async fn judge(&mut self, identity: Identity) -> Result<Verdict, Error> {
-        self.judge_with(&Salvage::default(), identity).await
+    pub async fn judge(&mut self, identity: Identity, earlier: &Earlier) -> Result<Verdict, Error> {
+        self.judge_with(&Salvage::default(), identity, earlier).await
     }
 
     /// The same, by what could be had of a damaged namespace's receipts.
@@ -220,6 +216,7 @@ impl GroupCommit {
         &mut self,
         Salvage { lost, receipts }: &Salvage,
         identity: Identity,
+        earlier: &Earlier,
     ) -> Result<Verdict, Error> {
         if !self.has_inherited_receipts {
             self.sequencer.receipts = Box::pin(load_receipts(&self.tenure, lost)).await?;
@@ -233,10 +230,14 @@ impl GroupCommit {
         if !matches!(verdict, Verdict::Repeat(_)) {
             self.check_receipt_memory()?;
         }
-        let Tenure { context, name, .. } = &*self.tenure;
-        let find = |hash| context.expired_receipts.effect_of(name, hash, context.host.now());
-        let earlier = identity.hashes_if_resend().into_iter().find_map(find);
-        Ok(earlier.filter(|_| verdict == Verdict::Apply).map_or(verdict, Verdict::Ambiguous))
+        match verdict {
+            Verdict::Apply
+                if !has_receipt(&self.sequencer.receipts, identity, self.tenure.age()) =>
+            {
+                Ok(earlier.clone()?.map_or(verdict, Verdict::Ambiguous))
+            }
+            verdict => Ok(verdict),
+        }
     }
 
     /// Refuses an attempt that may have been given up for another, which left no receipt that we have, or had
@@ -269,7 +270,7 @@ impl GroupCommit {
 
     /// `None` if the write is to be handed back, or its client has gone.
     async fn sequence(&mut self, submission: &Submission, reply: &mut Reply) -> Option<Answer> {
-        let verdict = match self.judge(submission.identity).await {
+        let verdict = match self.judge(submission.identity, &submission.earlier).await {
             Ok(Verdict::Repeat(answer)) => return Some(answer),
             Ok(verdict) => verdict,
             Err(error) => return Some(Err(error)),

@@ -14,6 +14,7 @@ use freshet_model::{Batch, Schema};
 use tokio::sync::{mpsc, oneshot};
 
 use super::lookups::{Fetched, Place};
+use crate::owner::digests::Earlier;
 use crate::put_budget::Hold;
 use crate::receipts::duplicates::Answer;
 use crate::receipts::identity::Identity;
@@ -29,6 +30,7 @@ pub(super) type Reply = oneshot::Sender<Answer>;
 pub(super) struct Submission {
     pub content: Content,
     pub identity: Identity,
+    pub earlier: Earlier,
     pub presence: Option<Presence>,
     pub arrived: Instant,
     pub share: Share,

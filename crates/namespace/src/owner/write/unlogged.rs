@@ -29,6 +29,7 @@ use crate::call::Call;
 use crate::context::SETTLE_LIMIT;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::deletion::{self, is_log_foreign};
+use crate::owner::digests::find_earlier;
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::renewals::counts_copies;
@@ -213,8 +214,9 @@ impl Writer {
         describe: impl Future<Output = Result<Option<Bytes>, Error>>,
         change: impl FnOnce() -> Change,
     ) -> Result<WriteOutcome, Failure> {
+        let earlier = find_earlier(&self.tenure, identity, call.deadline).await;
         let mut paused = self.pause(call.deadline).await?;
-        let verdict = paused.group_commit.judge_with(salvage, identity).await;
+        let verdict = paused.group_commit.judge_with(salvage, identity, &earlier).await;
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
                 paused.group_commit.check_presence(call.presence, identity)?;

@@ -29,6 +29,7 @@ use super::sequencer::Sequencer;
 use crate::call::Call;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::collect::Collector;
+use crate::owner::digests::find_earlier;
 use crate::owner::fence::Saved;
 use crate::owner::overdue;
 use crate::owner::tenure::Tenure;
@@ -328,10 +329,12 @@ impl Writer {
         identity: Identity,
         content: Content,
     ) -> Result<Option<WriteOutcome>, Error> {
+        let earlier = find_earlier(&self.tenure, identity, call.deadline).await;
         let (ticket, share) = (Ticket::default(), Share::current());
         let submission = Submission {
             content,
             identity,
+            earlier,
             presence: call.presence,
             arrived: call.arrived,
             share,
@@ -396,7 +399,8 @@ impl Writer {
         call: &Call,
         identity: Identity,
     ) -> Result<Option<WriteOutcome>, Failure> {
-        let verdict = self.pause(call.deadline).await?.group_commit.judge(identity).await;
+        let earlier = find_earlier(&self.tenure, identity, call.deadline).await;
+        let verdict = self.pause(call.deadline).await?.group_commit.judge(identity, &earlier).await;
         // Writes go on during the proof. Without it, receipts that a successor has collected would
         // pass for damage.
         if matches!(verdict, Ok(Verdict::Repeat(_))) {

@@ -1,0 +1,241 @@
+//! Digests: what stays of changes for a day, once their receipts have gone.
+//!
+//! A call can be stuck for longer than a receipt lasts. So before receipts are dropped, 64 bits of each one's hash go
+//! into a digest, by which a resend is still recognised. A digest holds no answer, and so no id or value.
+//!
+//! It is a hash table whose blocks have one size, so a look-up reads one block. Its key begins with the time when it
+//! ends, so it is collected with no regard to any head, and keeps no namespace open.
+
+use std::time::Duration;
+
+use freshet_bucket::Bucket;
+use freshet_format::{Block, BlockKey, BlockWriter, HEADER_BYTES, ObjectId};
+use freshet_model::Error;
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+
+use super::receipt::{Effect, Receipt, RequestHash};
+use crate::errors::{damaged, missing, unreachable};
+use crate::list::pages;
+use crate::paths;
+
+/// For how long a digest keeps a change.
+pub const KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
+/// A digest is deleted this long after its end, since nodes may differ on the time of day.
+const CLOCK_MARGIN_MS: i64 = 3_600_000;
+const MINUTE_MS: i64 = 60_000;
+/// The size of a trace, stored or in memory.
+pub const TRACE_BYTES: usize = 16;
+/// On average.
+const TRACES_PER_BLOCK: u32 = 512;
+
+/// What a digest has of one change.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Trace {
+    hash: u64,
+    effect: Effect,
+    /// In minutes since 1970. Padding has 0.
+    until_minute: u32,
+}
+
+impl Trace {
+    /// That of a receipt which was issued by the time of day `now`. `None` if it could stop no resend.
+    pub fn of(receipt: &Receipt, now: i64) -> Option<Self> {
+        let (RequestHash(hash), effect) = receipt.change()?;
+        let until_minute = ((now + KEPT_FOR.as_millis() as i64) / MINUTE_MS + 1) as u32;
+        Some(Self { hash: hash as u64, effect, until_minute })
+    }
+
+    fn until(self) -> i64 {
+        i64::from(self.until_minute) * MINUTE_MS
+    }
+
+    fn encode(self) -> [u8; TRACE_BYTES] {
+        let rest = u64::from(self.until_minute) << 32 | u64::from(self.effect.0);
+        (u128::from(rest) << 64 | u128::from(self.hash)).to_le_bytes()
+    }
+
+    fn decode(bytes: &[u8; TRACE_BYTES]) -> Self {
+        let bits = u128::from_le_bytes(*bytes);
+        Self {
+            hash: bits as u64,
+            effect: Effect((bits >> 64) as u32),
+            until_minute: (bits >> 96) as u32,
+        }
+    }
+}
+
+/// Traces in the order of their hashes, with one for each.
+#[derive(Debug, Default)]
+pub struct Traces(Vec<Trace>);
+
+impl Traces {
+    /// Those of `all` that have not ended by `now`.
+    pub fn new(mut all: Vec<Trace>, now: i64) -> Self {
+        all.retain(|trace| now < trace.until());
+        all.sort_unstable_by_key(|trace| trace.hash);
+        all.dedup_by(|next, kept| {
+            let is_same = next.hash == kept.hash;
+            if is_same {
+                kept.effect = kept.effect.or(next.effect);
+                kept.until_minute = kept.until_minute.max(next.until_minute);
+            }
+            is_same
+        });
+        Self(all)
+    }
+
+    /// What the change with this hash did, if there was one.
+    pub fn effect_of(&self, RequestHash(hash): RequestHash) -> Option<Effect> {
+        let index = self.0.binary_search_by_key(&(hash as u64), |trace| trace.hash).ok()?;
+        Some(self.0[index].effect)
+    }
+
+    /// The digest `id`, and what a head should say of it. `None` if it would be empty.
+    pub fn encode(self, id: ObjectId) -> Option<(DigestInfo, Vec<u8>)> {
+        let Self(mut traces) = self;
+        let until = traces.iter().map(|trace| trace.until()).max()?;
+        let info = DigestInfo { id, until, traces: traces.len() as u32, block_traces: 0 };
+        traces.sort_unstable_by_key(|trace| info.block_of(trace.hash));
+        let start = |block| traces.partition_point(|trace| info.block_of(trace.hash) < block);
+        let blocks = (0..info.blocks()).map(|block| &traces[start(block)..start(block + 1)]);
+        let block_traces = blocks.clone().map(<[_]>::len).max()?;
+        let mut writer = BlockWriter::new(id);
+        for block in blocks {
+            let mut payload = Vec::from_iter(block.iter().flat_map(|trace| trace.encode()));
+            payload.resize(block_traces * TRACE_BYTES, 0);
+            writer.push(&payload);
+        }
+        Some((DigestInfo { block_traces: block_traces as u32, ..info }, writer.finish()))
+    }
+}
+
+/// What a head says of its digests.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Digests {
+    /// Oldest first. Those that have ended may be gone.
+    pub objects: Vec<DigestInfo>,
+    /// They stand for this object of receipts, and for all that came before it.
+    pub through: Option<ObjectId>,
+}
+
+impl Digests {
+    /// Whether no receipts were ever digested.
+    pub fn is_empty(&self) -> bool {
+        self.through.is_none()
+    }
+
+    /// Those that have not ended by `now`.
+    pub fn current(&self, now: i64) -> Vec<DigestInfo> {
+        self.objects.iter().filter(|info| now < info.until).copied().collect()
+    }
+}
+
+/// One digest.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DigestInfo {
+    id: ObjectId,
+    /// When its last trace ends, in milliseconds since 1970.
+    until: i64,
+    /// How many it has.
+    pub traces: u32,
+    /// For how many each block has room.
+    block_traces: u32,
+}
+
+impl DigestInfo {
+    /// Where it is in the bucket.
+    pub fn key(&self) -> String {
+        paths::digest(self.until, self.id)
+    }
+
+    fn blocks(&self) -> u64 {
+        self.traces.div_ceil(TRACES_PER_BLOCK).into()
+    }
+
+    /// The random id takes part, so that no client can choose keys which crowd one block.
+    fn block_of(&self, hash: u64) -> u64 {
+        ((hash.wrapping_mul(self.id.0 as u64 | 1) >> 32) * self.blocks()) >> 32
+    }
+
+    /// All its traces, and its padding.
+    pub async fn read(&self, bucket: &Bucket) -> Result<Vec<Trace>, Error> {
+        self.read_blocks(bucket, 0, self.blocks()).await
+    }
+
+    /// What the change with this `hash` did, if it is still kept at the time of day `now`.
+    pub async fn look_up(
+        &self,
+        bucket: &Bucket,
+        hash: RequestHash,
+        now: i64,
+    ) -> Result<Option<Effect>, Error> {
+        let block = self.read_blocks(bucket, self.block_of(hash.0 as u64), 1).await?;
+        Ok(Traces::new(block, now).effect_of(hash))
+    }
+
+    async fn read_blocks(
+        &self,
+        bucket: &Bucket,
+        first: u64,
+        count: u64,
+    ) -> Result<Vec<Trace>, Error> {
+        let (key, block_bytes) =
+            (self.key(), HEADER_BYTES + self.block_traces as usize * TRACE_BYTES);
+        let range = first * block_bytes as u64..(first + count) * block_bytes as u64;
+        let bytes = bucket.get_range(&key, range.clone()).await.map_err(unreachable)?;
+        let bytes = bytes.ok_or_else(|| missing(&key))?;
+        if bytes.len() as u64 != range.end - range.start {
+            return Err(damaged(&key, "it is cut short"));
+        }
+        let mut traces = Vec::with_capacity(bytes.len() / TRACE_BYTES);
+        for (offset, stored) in range.step_by(block_bytes).zip(bytes.chunks(block_bytes)) {
+            let payload = Block::verify(BlockKey { object: self.id, offset }, stored);
+            let payload = payload.map_err(|error| damaged(&key, error))?;
+            traces.extend(payload.as_chunks().0.iter().map(Trace::decode));
+        }
+        Ok(traces)
+    }
+}
+
+/// Deletes the digests that have ended, whether or not a head ever named them.
+pub async fn delete_ended_digests(bucket: &Bucket) -> Result<(), Error> {
+    let last = paths::digest(bucket.time_of_day() - CLOCK_MARGIN_MS, ObjectId(0));
+    let mut pages = pages(bucket, paths::DIGESTS, None, Some(last));
+    while let Some(page) = pages.try_next().await? {
+        let keys =
+            Vec::from_iter(page.into_iter().map(|it| it.key).filter(|it| paths::is_digest(it)));
+        bucket.delete(&keys).await.map_err(unreachable)?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::age::Age;
+    use crate::receipts::Kind;
+
+    const NOW: i64 = 1_800_000_000_000;
+    const DAY_MS: i64 = KEPT_FOR.as_millis() as i64;
+
+    fn trace(hash: u128, effect: u32, now: i64) -> Trace {
+        let (request, effect) = (RequestHash(hash), Some(Effect(effect)));
+        let kind = Kind::Numbered { request, retry_count: 0, effect };
+        Trace::of(&Receipt { issued: Age::default(), kind }, now).unwrap()
+    }
+
+    #[test]
+    fn a_change_is_kept_for_a_day_after_it_was_last_made() {
+        let all = vec![trace(1, 7, NOW), trace(2, 7, NOW), trace(2, 8, NOW + DAY_MS)];
+        let at = |now| [1, 2, 3].map(|it| Traces::new(all.clone(), now).effect_of(RequestHash(it)));
+        assert_eq!(at(NOW + DAY_MS), [Some(Effect(7)), Some(Effect::UNKNOWN), None]);
+        assert_eq!(at(NOW + DAY_MS + MINUTE_MS), [None, Some(Effect::UNKNOWN), None]);
+    }
+
+    #[test]
+    fn a_trace_is_stored_as_its_hash_its_effect_and_its_end() {
+        let (_, bytes) = Traces::new(vec![trace(9, 7, 0)], 0).encode(ObjectId(5)).unwrap();
+        assert_eq!(bytes[HEADER_BYTES..], [9, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 0xa1, 5, 0, 0]);
+    }
+}

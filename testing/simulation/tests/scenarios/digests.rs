@@ -1,0 +1,139 @@
+//! A resend that says it is one is recognised for a day, from the bucket.
+
+use futures::future::join_all;
+
+use super::resends::{Meanwhile, OTHER, apply, ids, send};
+use super::*;
+
+const HOUR: Duration = ms(3_600_000);
+
+fn digests(client: &Client) -> Vec<String> {
+    let keys = client.fleet.world.storage.objects.contents().into_keys();
+    keys.filter(|key| key.starts_with("digests/")).collect()
+}
+
+/// One attempt to write the row `id`, under that as its key.
+async fn send_with_key(client: &Client, id: u64, retry_count: u16) -> u16 {
+    let request = http::Request::post("/v2/namespaces/keyed")
+        .header("idempotency-key", format!("{id:08x}-0000-4000-8000-000000000000"))
+        .header("x-stainless-retry-count", retry_count);
+    crate::keys::send(client, 0, request, json!({"upsert_rows": [{"id": id}]})).await
+}
+
+/// Lets `time` pass with no process running.
+async fn shut_down_for(client: &Client, time: Duration) {
+    client.fleet.addresses().for_each(|address| client.fleet.kill(address));
+    sleep(time).await;
+    client.fleet.replace_all().await;
+    client.fleet.settle().await;
+}
+
+#[test]
+fn a_late_resend_undoes_nothing_in_a_later_life_of_its_name_whoever_owns_that() {
+    for meanwhile in Meanwhile::ALL {
+        tell(
+            |plan| meanwhile.adjust(plan),
+            async |client| {
+                let changes = [upsert(client, [1], 0), Operation::Delete];
+                for change in changes.iter().chain([&upsert(client, [2], 0)]) {
+                    apply(client, change, 0).await;
+                }
+                sleep(ms(400_000)).await;
+                meanwhile.happen(client).await;
+                client.fleet.settle().await;
+                for change in &changes {
+                    assert_eq!(send(client, change, 1).await, Attempt::Unknown, "{meanwhile:?}");
+                }
+                apply(client, &upsert(client, [3], 0), 1).await;
+                assert_eq!(ids(client).await, Some(vec![2, 3]));
+            },
+        );
+    }
+}
+
+#[test]
+fn a_late_resend_is_recognised_by_an_expired_receipt_that_is_still_in_the_log() {
+    tell(
+        |plan| plan.indexers = 0,
+        async |client| {
+            let write = upsert(client, [1, 2], 0);
+            apply(client, &write, 0).await;
+            sleep(ms(400_000)).await;
+            apply(client, &remove(1), 0).await;
+            shut_down_for(client, ms(0)).await;
+            assert_eq!(send(client, &write, 1).await, Attempt::Unknown);
+            assert_eq!(ids(client).await, Some(vec![2]));
+        },
+    );
+}
+
+#[test]
+fn every_resend_of_a_steady_load_is_recognised_by_a_few_reads_and_first_attempts_read_nothing() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            for round in 0..20 {
+                let writes = (round * 60..(round + 1) * 60).map(|id| send_with_key(client, id, 0));
+                assert_eq!(join_all(writes).await, [200; 60]);
+                client.insist(client.unique(), "keyed", &Operation::Delete).await;
+                sleep(ms(50_000)).await;
+                join_all((0..(round + 1) * 60).step_by(7).map(|id| send_with_key(client, id, 1)))
+                    .await;
+                assert_eq!(client.insist(0, "keyed", &Operation::Exists).await.0, Answer::Absent);
+            }
+            sleep(ms(700_000)).await;
+            for (id, retry_count, reads) in [(5_000, 0, 0..=0), (5_001, 1, 1..=4)] {
+                storage.take_requests();
+                assert_eq!(send_with_key(client, id, retry_count).await, 200);
+                // A key has two hashes, and a read may be hedged.
+                let made =
+                    storage.take_requests().into_iter().filter(|it| it.key.starts_with("digests/"));
+                assert!(reads.contains(&made.count()));
+            }
+        },
+    );
+}
+
+#[test]
+fn a_digest_lasts_for_a_day_and_is_then_collected_unprompted() {
+    tell(
+        |plan| (plan.nodes, plan.settings.idle_release) = (1, ms(5_000)),
+        async |client| {
+            let write = upsert(client, [1], 0);
+            apply(client, &write, 0).await;
+            apply(client, &Operation::Delete, 0).await;
+            sleep(HOUR).await;
+            shut_down_for(client, 23 * HOUR - ms(60_000)).await;
+            assert_eq!(send(client, &write, 1).await, Attempt::Unknown);
+            assert_eq!(digests(client).len(), 1);
+            shut_down_for(client, 2 * HOUR).await;
+            sleep(HOUR + ms(60_000)).await;
+            assert_eq!(digests(client), [""; 0]);
+            apply(client, &write, 1).await;
+        },
+    );
+}
+
+#[test]
+fn a_lost_or_damaged_digest_refuses_every_resend_and_no_first_attempt() {
+    for replacement in [None, Some("spoilt, and long enough for a block")] {
+        tell(
+            |plan| plan.nodes = 1,
+            async |client| {
+                let write = upsert(client, [1, 2], 0);
+                apply(client, &write, 0).await;
+                apply(client, &remove(1), 0).await;
+                sleep(ms(400_000)).await;
+                client
+                    .fleet
+                    .world
+                    .storage
+                    .overwrite(&digests(client)[0], replacement.map(Into::into));
+                assert_eq!(send(client, &write, 1).await, Attempt::Unknown);
+                apply(client, &upsert(client, [3], 0), 0).await;
+                assert_eq!(ids(client).await, Some(vec![2, 3]));
+            },
+        );
+    }
+}
