@@ -101,13 +101,12 @@ fn a_resend_is_recognised_an_hour_after_its_namespace_was_released() {
 }
 
 #[test]
-#[should_panic(expected = "known bug upload_outlasts_receipts")]
 fn a_resend_is_recognised_an_hour_later_by_another_node() {
     tell(
         |_| {},
         async |client| {
             let is_undone = is_undone_much_later(client, Meanwhile::Takeover).await;
-            assert!(!is_undone, "known bug upload_outlasts_receipts");
+            assert!(!is_undone);
         },
     );
 }
