@@ -272,3 +272,23 @@ fn a_purge_ends_the_loan_of_a_hold_that_was_removed_by_hand_but_not_of_one_that_
         });
     }
 }
+
+/// A build without `format-7` refuses a head whose loan has that field.
+#[test]
+fn a_loan_names_no_origin_until_format_7_is_on() {
+    let place = features::ALL.iter().position(|it| *it == features::FORMAT_7).unwrap();
+    let without_it = |plan: &mut Plan| plan.features = &features::ALL[..place];
+    let told = tell_adjusted(0, &Objects::new(), without_it, async |rig| {
+        rig.append(NAME, 0..3).await;
+        rig.index(NAME).await;
+        let _copies = rig.world.hold_segments(NODE);
+        let hold = json!({"branch_from_namespace": NAME, "read_only": true});
+        assert_eq!(rig.call("POST", "/v2/namespaces/held", hold, None).await.0, 200);
+        let head =
+            freshet_storage::head::Head::decode(&rig.world.storage.read("heads/tenant").unwrap())
+                .unwrap();
+        let loans = head.restore_points.all().iter().filter_map(|it| it.loan.as_ref());
+        assert_eq!(Vec::from_iter(loans.map(|it| it.origin)), [None]);
+    });
+    told.unwrap();
+}
