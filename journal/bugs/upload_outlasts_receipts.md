@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_resend_undoes_nothing_however_long_its_call_was_stuck` in `testing/simulation/tests/scenarios/resends.rs`; `a_resend_is_recognised_an_hour_after_its_namespace_was_released` in `testing/simulation/tests/scenarios/repeats.rs`
-- **Left:** `AsyncTurbopuffer` puts no time limit on an upload. If a large write's reply is lost, and the network then stalls its resend for over five minutes, the next resend is applied again, even under a key, if another process owns the namespace by then or the node's table has overflowed. Limit the whole call to four minutes, as with `asyncio.timeout(240)`. `a_resend_is_recognised_an_hour_later_by_another_node` is expected to fail.
+- **Test:** `a_resend_undoes_nothing_however_long_its_call_was_stuck` in `testing/simulation/tests/scenarios/resends.rs`; `a_resend_is_recognised_an_hour_after_its_namespace_was_released`, `a_resend_is_recognised_an_hour_later_by_another_node` in `testing/simulation/tests/scenarios/repeats.rs`; `a_late_resend_undoes_nothing_in_a_later_life_of_its_name_whoever_owns_that`, `a_digest_lasts_for_a_day_and_is_then_collected_unprompted` in `testing/simulation/tests/scenarios/digests.rs`
+- **Left:** `AsyncTurbopuffer` puts no time limit on an upload. If a large write's reply is lost, and the network then stalls its resend for over a day, the next resend is applied again, even under a key. Five minutes are enough if its receipt was [lost](deletion_forgets_receipts.md). Limit the whole call, as with `asyncio.timeout(240)`. `a_resend_is_recognised_two_days_later` is expected to fail.
 
 ## How it showed
 
@@ -16,12 +16,18 @@ Receipts last five minutes. The documents said that the SDKs' default timeouts k
 
 ## Fix
 
-A node keeps a short hash of each change in memory for a day, even once the namespace is released, and refuses a match whose count is above 0. The hashes are not stored.
-That remains to be built: it needs objects that outlast a namespace's receipts without keeping its marker, and that are merged so that a busy namespace's resend reads few of them.
+Before receipts are dropped, a short hash of each goes into a [digest](../../docs/internals/formats.md#digests) in the bucket, which the head names for a day, through any deletion.
+An attempt whose count is above 0 looks there, and in the expired receipts that are not digested yet, before it is queued. If it finds its hash, it changes nothing.
 
 ## Cost
 
-The table takes up to an eighth of a key's memory for receipts, and at most 160 MiB, which lasts a day at 20 changes a second on the node. An SDK's new call of the same bytes that needs a resend may be told that its outcome is unknown for up to two days, and not five minutes.
+A namespace that is written stores one more object about every five minutes, for which it reads its receipts back. That takes 16 bytes a change, times the merges that the change goes through, for a day.
+First attempts read nothing more. A resend reads one block of about 9 KB from each digest, or two with a key: a namespace has one digest for up to 4,096 changes a day, about ten at 20 a second, and 288 at most if it keeps one owner.
+An SDK's new call of the same bytes that needs a resend may be told that its outcome is unknown for a day, and not five minutes. Until `format-7` is on, nothing is kept beyond five minutes.
+
+## What failed
+
+The hashes were first kept in a node's memory, which a restart or a takeover lost. Keeping digests under their namespace's prefix was weighed. Each namespace would then keep a marker for a day, and be opened once more only to delete them.
 
 ## Why no node can fix it wholly
 

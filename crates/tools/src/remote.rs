@@ -100,7 +100,7 @@ impl Remote {
 
     pub async fn update_metadata(&self, name: &Name, update: &Value) -> Result<()> {
         let (path, body) = (format!("/v1/namespaces/{name}/metadata"), update.to_string());
-        let reply = self.settle(&self.with_new_key(), "PATCH", &path, body.into()).await?;
+        let reply = self.settle_change("PATCH", &path, body.into()).await?;
         let is_metadata = json_of(&reply)["schema"].is_object();
         accepted(reply).with_context(|| format!("setting {update}"))?;
         ensure!(is_metadata, NOT_A_NODE);
@@ -141,7 +141,18 @@ impl Remote {
 
     /// Makes a change that has no body.
     pub async fn change(&self, method: &str, path: &str) -> Result<Reply> {
-        self.settle(&self.with_new_key(), method, path, Bytes::new()).await
+        self.settle_change(method, path, Bytes::new()).await
+    }
+
+    /// Its attempts are counted, since a node that lacks some receipts applies only a first one.
+    async fn settle_change(&self, method: &str, path: &str, body: Bytes) -> Result<Reply> {
+        let (client, attempts) = (self.with_new_key(), AtomicU64::new(0));
+        let attempt = async || {
+            let count = attempts.fetch_add(1, Relaxed).to_string();
+            let client = client.clone().with_header("x-stainless-retry-count", &count);
+            client.send(method, path, body.clone()).await
+        };
+        resend(self.patience, self.patience, &self.resends, attempt).await
     }
 
     fn with_new_key(&self) -> Client {

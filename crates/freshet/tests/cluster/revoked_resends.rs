@@ -116,3 +116,14 @@ async fn no_attempt_without_a_key_brings_back_a_namespace_that_was_deleted_with_
     }
     assert_eq!(status_of_query(&client, "matter").await, 404);
 }
+
+#[tokio::test]
+async fn erase_purges_a_namespace_whose_log_is_under_a_revoked_key() {
+    let cluster = &start(1).await;
+    cluster.indexer(0).terminate().await;
+    create(&cluster.client(0), "matter", "key").await;
+    restart_without(cluster, "key").await;
+    crate::tool::tool(cluster, "erase --prefix matter").await.ok();
+    let status = cluster.client(0).get("/v1/namespaces/matter/purge").await.unwrap().ok().unwrap();
+    assert!(status["purged_at"].is_string(), "{status}");
+}
