@@ -218,7 +218,7 @@ pub enum Answer {
 
 impl Answer {
     /// The rows that it shows.
-    pub(crate) fn rows(&self) -> Vec<(u64, Row)> {
+    pub fn rows(&self) -> Vec<(u64, Row)> {
         match self {
             Self::Rows(rows) => rows.clone(),
             Self::Ranked(rows) => rows.iter().map(|&(id, row, _)| (id, row)).collect(),

@@ -1,8 +1,9 @@
 //! A resend that says it is one is recognised for a day, from the bucket.
 
 use futures::future::join_all;
+use serde_json::json;
 
-use super::resends::{Meanwhile, OTHER, apply, ids, send};
+use super::resends::{Meanwhile, apply, ids, send};
 use super::*;
 
 const HOUR: Duration = ms(3_600_000);

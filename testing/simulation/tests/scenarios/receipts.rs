@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use serde_json::json;
+
 use super::*;
 
 /// The reference load, with a key on every batch. The owner stops once its table of receipts has
