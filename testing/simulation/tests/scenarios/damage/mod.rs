@@ -90,7 +90,7 @@ const IMPORT_KEY: &str = "load";
 impl Rig {
     /// Through the first node that runs. Resends for a while as long as the answer is a 503.
     /// A repeat that is taken for a duplicate is sent again as an SDK would send it. One with no key that
-    /// meets a gap in the receipts is sent again as its refusal says.
+    /// meets a gap in the receipts is sent again with a key, as if it had been deferred.
     async fn call(&self, method: &str, path: &str, body: Value, key: Option<&str>) -> (u16, Value) {
         let door = self.fleet.addresses().find(|it| self.fleet.node(*it).is_some()).unwrap();
         let (host, node) =
@@ -112,9 +112,8 @@ impl Rig {
                 has_count = true;
                 continue;
             }
-            if key.is_none()
-                && String::from_utf8_lossy(reply.body()).contains("To write it regardless")
-            {
+            let says = |words| String::from_utf8_lossy(reply.body()).contains(words);
+            if key.is_none() && (says("To write it regardless") || says("if this one is new")) {
                 (key, has_count) = (Some(format!("{:?}", self.world.now())), true);
                 continue;
             }
