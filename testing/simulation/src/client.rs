@@ -1,8 +1,8 @@
 //! Sends operations to nodes, and records what came of them.
 
-mod connection;
+pub(crate) mod connection;
 mod follower;
-mod sdk;
+pub(crate) mod sdk;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

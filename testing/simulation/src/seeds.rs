@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use freshet_host::planting;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 
 use crate::plan::spread;
@@ -23,6 +23,11 @@ const HANG_LIMIT: Duration = Duration::from_secs(300);
 pub const LONG_FAULTS_PERIOD: u64 = 20;
 /// From this seed on, clients also send queries across namespaces.
 pub const FIRST_SEED_ACROSS: u64 = 10u64.pow(18);
+/// From this seed on, stewards take the place of the operator. They mix every kind of change with duplicates and revoked keys.
+const FIRST_SEED_WITH_STEWARDS: u64 = 10u64.pow(19);
+const STEWARDS: usize = 3;
+/// They go on for this long after the faults, since one revocation can outlast those.
+const STEWARDS_OVERTIME: Duration = Duration::from_secs(30);
 /// From this seed on, an operator also takes backups and restores from them.
 pub const FIRST_SEED_WITH_BACKUPS: u64 = 9 * 10u64.pow(18);
 /// One seed in so many has takeovers that keep failing. It is none of those, which take long enough.
@@ -80,10 +85,14 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
             tracing::info!("the faults are over");
         };
         let upgrade = is_upgraded.then(|| upgrade::turn_newest_feature_on(&world, plan.length));
-        let has_backups = seed >= FIRST_SEED_WITH_BACKUPS && !is_upgraded;
+        let has_backups =
+            (FIRST_SEED_WITH_BACKUPS..FIRST_SEED_WITH_STEWARDS).contains(&seed) && !is_upgraded;
         let operator =
             OptionFuture::from(has_backups.then(|| Box::pin(workload.back_up_and_restore(end))));
-        tokio::join!(biased; faults, OptionFuture::from(upgrade), workload.run(end), operator);
+        let stewards = if seed >= FIRST_SEED_WITH_STEWARDS && !is_upgraded { STEWARDS } else { 0 };
+        let stewards =
+            join_all((0..stewards).map(|_| workload.act_as_steward(end + STEWARDS_OVERTIME)));
+        tokio::join!(biased; faults, OptionFuture::from(upgrade), workload.run(end), operator, stewards);
         workload.finish_follow_ups().await;
         workload.run_epilogue().await;
         if seed.is_multiple_of(LONG_FAULTS_PERIOD) {

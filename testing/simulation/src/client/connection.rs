@@ -28,7 +28,7 @@ pub enum Attempt<T> {
 
 /// The client's end of a connection when its request arrives.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Socket {
+pub(crate) enum Socket {
     /// It stays so until the client hangs up.
     Open,
     /// The network holds back the hang-up, so only a probe shows this.
@@ -52,7 +52,7 @@ impl Probe for Connection {
 }
 
 /// The status and the body, or for a 202 the location. The client hangs up after `patience`.
-pub(super) async fn exchange(
+pub(crate) async fn exchange(
     fleet: Arc<Fleet>,
     node: usize,
     (request, socket): (Request<Bytes>, Socket),

@@ -21,7 +21,7 @@ const MAX_RETRIES: u64 = 4;
 const LONGEST_HOLD: Duration = ms(8_000);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Sdk {
+pub(crate) enum Sdk {
     /// It only numbers its attempts, as earlier versions do.
     Counting,
     /// As for Python and TypeScript, it also fetches the location of a 202, with retries of their own.
@@ -30,7 +30,7 @@ enum Sdk {
 }
 
 impl Sdk {
-    fn request(self, call: &Call, retry_count: u64) -> Request<Bytes> {
+    pub(crate) fn request(self, call: &Call, retry_count: u64) -> Request<Bytes> {
         let mut request = call.clone().into_request(Some(("x-stainless-retry-count", retry_count)));
         let mut add =
             |name, value| request.headers_mut().insert(name, HeaderValue::from_static(value));
@@ -44,7 +44,7 @@ impl Sdk {
     }
 }
 
-fn fetch_of(location: &Value) -> Call {
+pub(crate) fn fetch_of(location: &Value) -> Call {
     let location = location.as_str().expect("a change's 202 has a location");
     Call::get(format!("/{}", location.trim_start_matches("../")))
 }

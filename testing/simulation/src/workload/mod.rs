@@ -9,6 +9,7 @@ mod probes;
 mod read_only;
 mod recovery;
 mod searches;
+mod steward;
 mod undo;
 
 use std::collections::BTreeMap;

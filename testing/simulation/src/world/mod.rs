@@ -4,6 +4,7 @@
 //! so a run is a function of its seed and the code. Faults are guards: they last until dropped.
 
 mod bandwidth;
+mod customer_keys;
 mod dice;
 mod disk;
 mod evidence;

@@ -16,7 +16,7 @@ use freshet_bucket::{
 use freshet_cluster::{Member, PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY, Roster};
 use freshet_format::{Block, BlockKey, ObjectId, envelope};
 use freshet_host::Host;
-use freshet_model::Name;
+use freshet_model::{CustomerKey, Encryption, Name};
 use freshet_storage::head::{Head, HeadSummary};
 use freshet_storage::log::Record;
 use freshet_storage::paths::{self, Part};
@@ -24,6 +24,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use super::customer_keys::CustomerKeys;
 use super::log::is_rubbish;
 use super::steps::{Passage, check_generation};
 use super::{Phase, Place, World, ms};
@@ -120,6 +121,7 @@ pub struct Storage {
     lies: Mutex<BTreeMap<String, Option<Bytes>>>,
     locked: Mutex<BTreeSet<String>>,
     throttle: Mutex<Throttle>,
+    pub(crate) customer_keys: CustomerKeys,
     /// The first keys of the log slots that a fault has harmed.
     pub(super) spoilt_slots: Mutex<BTreeSet<String>>,
 }
@@ -175,6 +177,7 @@ impl Default for Storage {
             lies: Mutex::default(),
             locked: Mutex::default(),
             throttle: Mutex::default(),
+            customer_keys: CustomerKeys::default(),
             spoilt_slots: Mutex::default(),
         }
     }
@@ -309,7 +312,7 @@ impl Storage {
 impl World {
     /// The bucket as the process at `address` reaches it.
     pub fn bucket(self: &Arc<Self>, address: usize, host: &Host) -> Bucket {
-        let connection = Connection { world: self.clone(), address };
+        let connection = Connection { world: self.clone(), address, encryption: None };
         Bucket::new(host.clone(), Arc::new(connection))
     }
 
@@ -344,6 +347,8 @@ struct Trip {
 struct Connection {
     world: Arc<World>,
     address: usize,
+    /// That of the objects which it writes.
+    encryption: Encryption,
 }
 
 impl Connection {
@@ -427,6 +432,10 @@ impl Store for Connection {
         Some(time - 1_000..=time + 1_000)
     }
 
+    fn encrypting(&self, key: &Arc<CustomerKey>) -> Option<Arc<dyn Store>> {
+        Some(Arc::new(Self { encryption: Some(key.clone()), ..self.clone() }))
+    }
+
     fn rewrite_interval(&self) -> Duration {
         let throttle = self.world.storage.throttle.lock();
         if throttle.prefix.is_empty() { throttle.interval } else { Duration::ZERO }
@@ -446,7 +455,10 @@ impl Store for Connection {
         range: Option<Range<u64>>,
         progress: &Progress,
     ) -> Result<Option<Object>, StoreError> {
-        let get = async { self.world.storage.objects_for(self.address).get(key, range).await };
+        let get = async {
+            self.world.storage.customer_keys.check_read(key)?;
+            self.world.storage.objects_for(self.address).get(key, range).await
+        };
         let mut outcome = self.round_trip(self.send(Verb::Get, key, &[]), get).await;
         if let Ok(Some(object)) = &outcome
             && let Some(lie) = self.world.storage.lies.lock().remove(key)
@@ -469,12 +481,13 @@ impl Store for Connection {
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {
         let (trip, key) = (self.send(Verb::Put, key, &body), key.to_owned());
         let conflicts = when != Precondition::None && self.happens(|weather| weather.conflict);
-        let Self { world, address: from } = self.clone();
+        let Self { world, address: from, encryption } = self.clone();
         world.note(&body);
         let apply = async move {
             if !world.storage.throttle.lock().admits(&key, world.now()) {
                 return Err(failed("429"));
             }
+            world.storage.customer_keys.check(&encryption)?;
             let namespace = key.strip_prefix(paths::HEADS);
             let named = namespace.and_then(|it| world.storage.try_named_segments(it));
             world.storage.past_heads.lock().extend(named.map(|named| (world.now(), named)));
@@ -491,6 +504,9 @@ impl Store for Connection {
             if let (Ok(_), Some((old, new))) = (&outcome, heads) {
                 check_generation(&old, &new);
             }
+            if outcome.is_ok() {
+                world.storage.customer_keys.note_written(&key, encryption);
+            }
             tracing::debug!(from, key, is_saved = outcome.is_ok(), "put");
             outcome
         };
@@ -500,7 +516,7 @@ impl Store for Connection {
     /// The original is read at the last moment, so it must stay for as long as the request travels.
     async fn copy(&self, original: &str, key: &str) -> Result<bool, StoreError> {
         let mut trip = self.send(Verb::Put, key, &[]);
-        let Self { world, address: from } = self.clone();
+        let Self { world, address: from, encryption } = self.clone();
         // The bytes stay within the store, so they take time but do not share the process's link.
         if let Some(bytes_per_second) = world.storage.weather.lock().bytes_per_second {
             let bytes = world.storage.read(original).map_or(0, |body| body.len() as u64);
@@ -508,7 +524,10 @@ impl Store for Connection {
         }
         let (original, name) = (original.to_owned(), key.to_owned());
         let apply = async move {
+            let keys = &world.storage.customer_keys;
+            keys.check_read(&original).and(keys.check(&encryption))?;
             let is_saved = world.storage.objects_for(from).copy(&original, &name).await?;
+            keys.note_written(&name, encryption.filter(|_| is_saved));
             tracing::debug!(from, original, key = name, is_saved, "copy");
             Ok(is_saved)
         };
@@ -517,12 +536,13 @@ impl Store for Connection {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let trip = self.send(Verb::Delete, keys.first().map_or("", String::as_str), &[]);
-        let (Self { world, address: from }, keys) = (self.clone(), keys.to_vec());
+        let (Self { world, address: from, .. }, keys) = (self.clone(), keys.to_vec());
         let apply = async move {
             tracing::debug!(from, ?keys, "delete");
             if keys.iter().any(|key| world.storage.locked.lock().contains(key)) {
                 return Err(StoreError::Failed("an object is locked".into()));
             }
+            keys.iter().for_each(|key| world.storage.customer_keys.note_written(key, None));
             world.storage.objects_for(from).delete(&keys).await
         };
         self.write(trip, apply).await
