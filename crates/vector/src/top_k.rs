@@ -19,7 +19,7 @@ use crate::kernels::{floats, prefetch};
 use crate::recycled::Recycled;
 use crate::sieve_floors::SieveFloors;
 use crate::standing::Floors;
-use crate::{Neighbor, Part};
+use crate::{Fallback, Neighbor, Part};
 
 /// Covers the rounding of a distance to `f32`, and of a cosine vector to unit length.
 const ROUNDING: f64 = 1e-6;
@@ -38,13 +38,16 @@ pub struct TopK {
     pub start: Option<f64>,
     /// Those of the segments whose rows may be sifted, by number.
     pub sieves: Vec<(u32, SieveFloors)>,
+    /// Whether the answer has one more row for each that has a [`Fallback`], to take its place.
+    pub keeps_reserves: bool,
     metric: Metric,
     /// The bits of the least `count` standings, which order as the standings do. They take every row
     /// to have its usual floor, so they can only be too high.
     standings: BinaryHeap<u64>,
     /// The least standing, if every row has its floor beside the first.
     nearest: f64,
-    found: Vec<Found>,
+    /// Each as if it were beside the first row, with the fallback that its usual floor gives it.
+    found: Vec<Neighbor>,
     charged_bytes: u64,
     shared: Option<Arc<SharedBounds>>,
 }
@@ -63,12 +66,17 @@ pub struct Bound {
     nearest: f64,
 }
 
-/// A row, at the standing that its usual floor gives it.
-struct Found {
-    neighbor: Neighbor,
-    /// Its floor beside the first row, as a distance, and its standing if that row is so far.
-    floor_beside_first: f64,
-    least_standing: f64,
+impl Bound {
+    /// What holds for an answer that has the rows of both searches to choose from.
+    #[must_use]
+    pub fn least(self, other: Self) -> Self {
+        Self { limit: self.limit.min(other.limit), nearest: self.nearest.min(other.nearest) }
+    }
+
+    /// The standing of a row in such an answer, if its `fallback` applies.
+    pub fn demotes(self, fallback: Fallback) -> Option<f64> {
+        (self.nearest < fallback.floor_beside_first).then_some(fallback.standing)
+    }
 }
 
 impl TopK {
@@ -84,6 +92,7 @@ impl TopK {
             count,
             start: None,
             sieves: Vec::new(),
+            keeps_reserves: false,
             metric,
             standings,
             nearest: f64::INFINITY,
@@ -135,8 +144,8 @@ impl TopK {
             }
             self.found.reserve(self.found.len().max(32));
         }
-        let neighbor = Neighbor { part, row, distance, standing };
-        self.found.push(Found { neighbor, floor_beside_first, least_standing });
+        let fallback = Some(Fallback { floor_beside_first, standing });
+        self.found.push(Neighbor { part, row, distance, standing: least_standing, fallback });
         Ok(())
     }
 
@@ -271,20 +280,26 @@ impl TopK {
 
     fn prune(&mut self) {
         let limit = self.limit();
-        self.found.retain(|found| found.least_standing <= limit);
+        self.found.retain(|found| found.standing <= limit);
     }
 
     /// The answer, nearest first.
     pub fn take(&mut self) -> Vec<Neighbor> {
         self.prune();
         release(std::mem::take(&mut self.charged_bytes));
-        let settle = |Found { neighbor, floor_beside_first, least_standing }| {
-            let is_beside_first = floor_beside_first <= self.nearest;
-            let standing = if is_beside_first { least_standing } else { neighbor.standing };
-            Neighbor { standing, ..neighbor }
+        let bound = self.bound();
+        let settle = |found: Neighbor| {
+            let fallback = found.fallback.filter(|it| it.standing != found.standing);
+            match fallback.and_then(|it| bound.demotes(it)) {
+                Some(standing) => Neighbor { standing, fallback: None, ..found },
+                None => Neighbor { fallback, ..found },
+            }
         };
         let mut answer = Vec::from_iter(std::mem::take(&mut self.found).into_iter().map(settle));
-        let count = self.count + answer.iter().filter(|it| Some(it.distance) == self.start).count();
+        let is_extra = |it: &&Neighbor| {
+            Some(it.distance) == self.start || self.keeps_reserves && it.fallback.is_some()
+        };
+        let count = self.count + answer.iter().filter(is_extra).count();
         if answer.len() > count {
             let last = answer.select_nth_unstable_by_key(count - 1, Neighbor::rank).1.rank();
             answer.retain(|found| found.rank() <= last);
