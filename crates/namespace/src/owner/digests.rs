@@ -4,9 +4,7 @@
 //! of the head, so a look-up that begins under the head's lock misses none. It runs before its resend is queued, and so
 //! holds up no other change.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::FORMAT_7;
@@ -15,12 +13,11 @@ use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Instant, Lane};
 use freshet_model::Error;
 use freshet_storage::errors::{unavailable, unreachable};
+use freshet_storage::head::digests::{DigestInfo, Digests};
 use freshet_storage::head::{Head, ReceiptsInfo};
-use freshet_storage::receipts::digest::{DigestInfo, Digests, TRACE_BYTES, Trace, Traces};
+use freshet_storage::receipts::digest::{TRACE_BYTES, Trace, Traces};
 use freshet_storage::receipts::{Effect, Receipt, RequestHash, read_receipts};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore, watch};
 
 use crate::owner::collect::Collector;
 use crate::owner::head_change::{HeadChange, change_head};
@@ -36,28 +33,10 @@ const SMALL_TRACES: usize = 1 << 12;
 const MERGE_BYTES_PER_TRACE: usize = 3 * TRACE_BYTES;
 const CONCURRENT_OBJECTS: usize = 4;
 const CONCURRENT_BLOCKS: usize = 32;
-/// For one namespace, so that a storm of resends does not become one of reads.
-const CONCURRENT_LOOK_UPS: usize = 256;
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// What an earlier attempt at a resend did, if the bucket records one.
 pub(crate) type Earlier = Result<Option<Effect>, Error>;
-
-/// One owner's work on digests.
-pub(crate) struct Digesting {
-    /// The objects of receipts that have expired, and stay only until they are digested.
-    awaited: watch::Sender<Vec<ObjectId>>,
-    /// What look-ups have read of the objects that are not digested.
-    read: Mutex<BTreeMap<ObjectId, Arc<OnceCell<(Traces, Reservation)>>>>,
-    turns: Semaphore,
-}
-
-impl Default for Digesting {
-    fn default() -> Self {
-        let (awaited, read) = Default::default();
-        Self { awaited, read, turns: Semaphore::new(CONCURRENT_LOOK_UPS) }
-    }
-}
 
 impl Tenure {
     /// Takes over the dropping of those `expired` objects that are `undigested`.

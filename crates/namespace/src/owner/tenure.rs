@@ -37,7 +37,6 @@ use crate::context::Context;
 use crate::failure::{Failure, unsettled};
 use crate::feed::Feed;
 use crate::owner::backlog::Backlog;
-use crate::owner::digests::Digesting;
 use crate::owner::early_receipts::EarlyReceipts;
 use crate::owner::ending::{EndSignal, Ending};
 use crate::owner::fence::Fence;
@@ -45,6 +44,7 @@ use crate::owner::fence::floor_keeper::{FirstFloor, FloorKeeper};
 use crate::owner::live_keys::LiveKeys;
 use crate::owner::renewals::Renewals;
 use crate::owner::spreader::Spreader;
+use crate::receipts::digesting::Digesting;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State, TailEntry};
 

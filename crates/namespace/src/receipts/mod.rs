@@ -5,6 +5,7 @@
 //! missing, a first attempt must show the [`presence`] of its client.
 
 pub(crate) mod descriptions;
+pub(crate) mod digesting;
 pub(crate) mod duplicates;
 pub(crate) mod identity;
 pub(crate) mod inherited;

@@ -11,18 +11,14 @@ use std::time::Duration;
 use freshet_bucket::Bucket;
 use freshet_format::{Block, BlockKey, BlockWriter, HEADER_BYTES, ObjectId};
 use freshet_model::Error;
-use futures::TryStreamExt;
-use serde::{Deserialize, Serialize};
 
 use super::receipt::{Effect, Receipt, RequestHash};
 use crate::errors::{damaged, missing, unreachable};
-use crate::list::pages;
+use crate::head::digests::DigestInfo;
 use crate::paths;
 
 /// For how long a digest keeps a change.
 pub const KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
-/// A digest is deleted this long after its end, since nodes may differ on the time of day.
-const CLOCK_MARGIN_MS: i64 = 3_600_000;
 const MINUTE_MS: i64 = 60_000;
 /// The size of a trace, stored or in memory.
 pub const TRACE_BYTES: usize = 16;
@@ -110,39 +106,6 @@ impl Traces {
     }
 }
 
-/// What a head says of its digests.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Digests {
-    /// Oldest first. Those that have ended may be gone.
-    pub objects: Vec<DigestInfo>,
-    /// They stand for this object of receipts, and for all that came before it.
-    pub through: Option<ObjectId>,
-}
-
-impl Digests {
-    /// Whether no receipts were ever digested.
-    pub fn is_empty(&self) -> bool {
-        self.through.is_none()
-    }
-
-    /// Those that have not ended by `now`.
-    pub fn current(&self, now: i64) -> Vec<DigestInfo> {
-        self.objects.iter().filter(|info| now < info.until).copied().collect()
-    }
-}
-
-/// One digest.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DigestInfo {
-    id: ObjectId,
-    /// When its last trace ends, in milliseconds since 1970.
-    until: i64,
-    /// How many it has.
-    pub traces: u32,
-    /// For how many each block has room.
-    block_traces: u32,
-}
-
 impl DigestInfo {
     /// Where it is in the bucket.
     pub fn key(&self) -> String {
@@ -196,18 +159,6 @@ impl DigestInfo {
         }
         Ok(traces)
     }
-}
-
-/// Deletes the digests that have ended, whether or not a head ever named them.
-pub async fn delete_ended_digests(bucket: &Bucket) -> Result<(), Error> {
-    let last = paths::digest(bucket.time_of_day() - CLOCK_MARGIN_MS, ObjectId(0));
-    let mut pages = pages(bucket, paths::DIGESTS, None, Some(last));
-    while let Some(page) = pages.try_next().await? {
-        let keys =
-            Vec::from_iter(page.into_iter().map(|it| it.key).filter(|it| paths::is_digest(it)));
-        bucket.delete(&keys).await.map_err(unreachable)?;
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -80,11 +80,13 @@ impl PublisherHandle {
             tenure: tenure.clone(),
             collector: collector.clone(),
         };
-        tenure.run_until_ended(publisher.run());
         let digested = tenure.clone();
         tenure.run_until_ended(async move {
-            let Err(error) = digests::run(&digested, &collector).await;
-            error
+            tokio::select! {
+                biased;
+                error = publisher.run() => error,
+                Err(error) = digests::run(&digested, &collector) => error,
+            }
         });
         Self { is_retiring, awaited_at }
     }
