@@ -168,14 +168,29 @@ impl Client {
         namespace: &str,
         operation: &Operation,
     ) -> Attempt<(u16, Value)> {
-        let send = |call| {
-            let request = (Sdk::Fetching.request(&call, 0), Socket::Open);
-            exchange(self.fleet.clone(), self.any_node(), request, CALM_PATIENCE)
-        };
-        match send(Call::of(namespace, operation)).await {
-            Attempt::Answered((202, location)) => send(fetch_of(&location)).await,
+        match self.send_unfetched(namespace, operation).await {
+            Attempt::Answered((202, location)) => self.fetch(&location).await,
             attempt => attempt,
         }
+    }
+
+    /// Only that first attempt.
+    pub async fn send_unfetched(
+        &self,
+        namespace: &str,
+        operation: &Operation,
+    ) -> Attempt<(u16, Value)> {
+        self.send_first(&Call::of(namespace, operation)).await
+    }
+
+    /// Only that fetch.
+    pub async fn fetch(&self, location: &Value) -> Attempt<(u16, Value)> {
+        self.send_first(&fetch_of(location)).await
+    }
+
+    async fn send_first(&self, call: &Call) -> Attempt<(u16, Value)> {
+        let request = (Sdk::Fetching.request(call, 0), Socket::Open);
+        exchange(self.fleet.clone(), self.any_node(), request, CALM_PATIENCE).await
     }
 
     /// One attempt at one node, unrecorded, whose client has closed its connection already.

@@ -247,3 +247,28 @@ fn a_late_first_attempt_with_a_key_does_not_bring_back_a_namespace_whose_log_was
         },
     );
 }
+
+#[test]
+fn a_copy_of_a_deferred_call_that_was_refused_is_not_applied_later() {
+    let little_room = |plan: &mut Plan| plan.settings.backlog_limit_bytes = 2_000;
+    tell(little_room, async |client| {
+        let stall = client.fleet.world.hold_log_reads(INDEXER);
+        let send =
+            async |it: &Operation| client.send_numbered(0, "held", it, 0, CALM_PATIENCE).await;
+        let mut write = upsert(client, 0..10, 0);
+        while send(&write).await != Attempt::Refused(429) {
+            write = upsert(client, 0..10, 0);
+        }
+        let Attempt::Answered((202, location)) = client.send_unfetched("held", &write).await else {
+            panic!("a write that finds no room is deferred")
+        };
+        drop(stall);
+        client.await_index("held").await;
+        client.insist(1_001, "held", &Operation::SetReadOnly(true)).await;
+        assert!(matches!(client.fetch(&location).await, Attempt::Answered((400, _))));
+        client.insist(1_002, "held", &Operation::SetReadOnly(false)).await;
+        let before = client.insist(0, "held", &READ).await.0;
+        client.send_unfetched("held", &write).await;
+        assert_eq!(client.insist(0, "held", &READ).await.0, before);
+    });
+}

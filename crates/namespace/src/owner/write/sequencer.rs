@@ -145,9 +145,8 @@ impl Sequencer {
         self.schema = Some(schema);
         if is_change {
             self.receipts.last_changes.note(Reach::Contents, identity.repeatable(false), age);
-            self.add_receipt(identity, issue_for_first_attempt(identity, age));
         }
-        self.add_receipt(identity, issue(identity, Ok(&outcome), is_change, age));
+        self.add_answer(identity, issue(identity, Ok(&outcome), is_change, age));
         self.add_receipt(identity, description);
         Ok(outcome)
     }
@@ -169,7 +168,7 @@ impl Sequencer {
             backlog.reserve(bytes, now)?;
             self.group.reserved_bytes += bytes;
         }
-        self.add_receipt(identity, receipt);
+        self.add_answer(identity, receipt);
         self.add_receipt(identity, description);
         answer
     }
@@ -185,12 +184,19 @@ impl Sequencer {
     /// The same, but the receipt is kept out of the log.
     pub fn record_outside_log(&mut self, identity: Identity, answer: Answer, age: Age) -> Answer {
         let logged = self.group.receipts.len();
-        self.add_receipt(identity, issue(identity, answer.as_ref(), false, age));
+        self.add_answer(identity, issue(identity, answer.as_ref(), false, age));
         if let Ok(outcome) = &answer {
             self.add_receipt(identity, descriptions::issue(identity, outcome, age));
         }
         self.unlogged_receipts.extend(self.group.receipts.drain(logged..));
         answer
+    }
+
+    /// Even a call that changed nothing has ended, so no copy of its first attempt may be applied.
+    fn add_answer(&mut self, identity: Identity, receipt: Option<Receipt>) {
+        let first = receipt.as_ref().and_then(|it| issue_for_first_attempt(identity, it.issued));
+        self.add_receipt(identity, first);
+        self.add_receipt(identity, receipt);
     }
 
     fn add_receipt(&mut self, identity: Identity, receipt: Option<Receipt>) {
