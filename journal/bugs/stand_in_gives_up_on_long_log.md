@@ -16,3 +16,11 @@ A probe that found over 256 entries loaded none, so none was ever confirmed.
 ## Fix
 
 It loads the first 256 before it fails. The next probe confirms them by the usual rule, and goes on from there.
+
+In stand_in_still_gives_up, another tester of the core waited 86 s with 1,000 entries and a slow bucket. Each probe still
+peeked at the whole rest of the log. A peek now stops after 256 entries. No answer rests on one that did, since its probe
+fails as before.
+
+## Cost
+
+None. Catching up still takes two probes for each 256 entries, so the first queries can get a 503.

@@ -32,6 +32,9 @@ impl Lookahead {
         metrics::counter!("freshet_follower_lookaheads_total").increment(1);
         let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
         let mut log = knowledge.peek(from, expected, LOOKAHEAD_SLOTS).await?;
+        if log.is_cut_short() {
+            return Ok(Some(log.end));
+        }
         let large = log.last_large_beyond();
         let filled = log.take_evidence(&context.host, name).await?;
         let Some(slot) = large else { return Ok(filled) };

@@ -26,7 +26,7 @@ use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Doubt};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Aspect, Head};
-use freshet_storage::log::{Onward, Peeked, Record};
+use freshet_storage::log::{MAX_PEEKED_ENTRIES, Onward, Peeked, Record};
 use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::{OptionFuture, Shared, try_join_all};
@@ -46,7 +46,8 @@ use crate::state::{Live, State, TailEntry};
 const PACE: Pace =
     Pace { spacing: Duration::from_millis(100), back_off: Duration::ZERO, max_in_flight: 8 };
 /// With more in doubt, a follower should catch up rather than judge them all for each query.
-const MAX_ENTRIES_IN_DOUBT: usize = 256;
+/// So no answer rests on a peek that was cut short.
+const MAX_ENTRIES_IN_DOUBT: usize = MAX_PEEKED_ENTRIES;
 
 /// What the bucket held after a query came.
 pub(super) struct Probe {
@@ -202,7 +203,7 @@ impl Prober {
     ) -> Result<(), Error> {
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
         let filled = filled.max(log.take_evidence(&context.host, name).await?);
-        if Some(log.end) < filled {
+        if Some(log.end) < filled && !log.is_cut_short() {
             let rest = self.knowledge.peek(log.end, log.entries.len(), 0).await?;
             if Some(rest.end) < filled {
                 return Err(unavailable("the log ends before a slot that was filled"));

@@ -17,7 +17,7 @@ mod slot;
 pub(crate) use entry::ends_with_claim;
 pub use entry::{Entry, NameHash, Record, SEAL_BYTES};
 pub use listed::ListedSlot;
-pub use onward::{Onward, Peeked, peek_onward, read_onward};
+pub use onward::{MAX_PEEKED_ENTRIES, Onward, Peeked, peek_onward, read_onward};
 pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, ends_too_soon};
 pub use room::{Room, short_of_memory};
 pub use slot::{

@@ -24,6 +24,8 @@ const WINDOW_GROWTH: usize = 8;
 /// A reader that is further behind should start from a newer head.
 const MAX_ROUNDS: usize = 16;
 
+/// A peek that has found more entries stops there, short of the end of the log.
+pub const MAX_PEEKED_ENTRIES: usize = 256;
 /// How much of a slot a peek reads. An entry that is smaller needs no second round trip.
 const PEEK_BYTES: u64 = 8 << 10;
 
@@ -53,6 +55,11 @@ enum Found<T> {
 }
 
 impl Onward<Peeked> {
+    /// Whether the log may go on at its end.
+    pub fn is_cut_short(&self) -> bool {
+        self.entries.len() > MAX_PEEKED_ENTRIES
+    }
+
     /// The last entry beyond the end whose evidence takes a download.
     pub fn last_large_beyond(&self) -> Option<Position> {
         let is_large = |found: &_| matches!(found, Found::Entry(Peeked { body: None, .. }));
@@ -104,7 +111,7 @@ pub async fn read_onward(
             None => Found::Nothing,
         })
     };
-    walk((from, ends), Some(until), (expected, 0), read).await
+    walk((from, ends), (Some(until), usize::MAX), (expected, 0), read).await
 }
 
 /// Likewise finds the entries up to the first empty slot, but downloads only the start of each.
@@ -141,7 +148,7 @@ pub async fn peek_onward(
             found => found,
         }
     };
-    walk((from, ends), None, (expected, lookahead), peek).await
+    walk((from, ends), (None, MAX_PEEKED_ENTRIES), (expected, lookahead), peek).await
 }
 
 /// What a slot holds, given what its two keys do.
@@ -158,7 +165,7 @@ fn either<T>(keys: (Result<Found<T>, Error>, Result<Found<T>, Error>)) -> Result
 
 async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(
     (from, ends): (Position, &RecordedEnds),
-    until: Option<Position>,
+    (until, max_entries): (Option<Position>, usize),
     (expected, lookahead): (usize, u64),
     read: impl Fn(Position) -> Read,
 ) -> Result<Onward<T>, Error> {
@@ -194,10 +201,11 @@ async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(
                 }
             }
         }
-        if Some(log.end) == until {
+        if Some(log.end) == until || log.entries.len() > max_entries {
             return Ok(log);
         }
-        window = MAX_WINDOW.min(window * WINDOW_GROWTH);
+        let wanted = (max_entries - log.entries.len()).max(MIN_WINDOW);
+        window = MAX_WINDOW.min(window * WINDOW_GROWTH).min(wanted.saturating_add(1));
     }
     Err(unavailable("the log is too long to read to its end"))
 }

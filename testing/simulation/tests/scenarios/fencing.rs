@@ -141,20 +141,31 @@ fn the_backlog_of_a_node_is_indexed_soon_after_a_late_fence() {
 
 #[test]
 fn old_rows_are_served_while_an_owner_with_a_long_log_is_unfenced() {
+    [300, 3000].into_iter().for_each(serve_old_rows_beside_a_log_of);
+}
+
+fn serve_old_rows_beside_a_log_of(entries: usize) {
     let without_indexing = |plan: &mut Plan| {
         sponsored(plan);
         plan.indexers = 0;
     };
     tell(without_indexing, async |client| {
         let (group, survivor) = owner_with(client, 2).await;
-        for score in 0..300 {
-            succeed(client, group[0], upsert(client, [1], score)).await;
+        for score in 0..entries {
+            succeed(client, group[0], upsert(client, [1], score as _)).await;
         }
         group.iter().for_each(|it| client.fleet.vanish(*it));
         sleep(LONG_ENOUGH).await;
         let query = serde_json::json!({"filters": ["id", "Eq", 7], "top_k": 1});
         let path = format!("/v2/namespaces/{NAME}/query");
-        assert_eq!(client.status_of(survivor, "POST", path, query).await, 200);
+        client.fleet.world.storage.take_requests();
+        let mut refusals = 0;
+        while client.status_of(survivor, "POST", path.clone(), query.clone()).await != 200 {
+            refusals += 1;
+            assert!(refusals <= entries / 1000, "it does not catch up with {entries} entries");
+        }
+        let requests = client.fleet.world.storage.take_requests().len();
+        assert!(requests < 2000 + 12 * entries, "{requests} requests for {entries} entries");
         client.fleet.world.fence_the_vanished().await;
     });
 }
