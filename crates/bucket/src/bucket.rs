@@ -2,7 +2,6 @@
 //!
 //! Every call ends in bounded time. Conditional writes are in [`crate::settle`].
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +22,7 @@ use crate::queue::{Cost, Permit, Priority, Queue};
 use crate::rewrites::RecentSwaps;
 use crate::sparing::Room;
 use crate::store::KEYS_PER_REQUEST;
+use crate::withheld::{self, RefusedPrefixes};
 use crate::{Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag, Trial};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
@@ -99,7 +99,7 @@ pub struct Bucket {
     relays: Arc<Semaphore>,
     pub(crate) doubt: Doubt,
     pub(crate) recent_swaps: Arc<Mutex<RecentSwaps>>,
-    pub(crate) refused_prefixes: Arc<Mutex<BTreeSet<String>>>,
+    refused_prefixes: Arc<RefusedPrefixes>,
 }
 
 impl Bucket {
@@ -215,6 +215,29 @@ impl Bucket {
         Ok(Self { store: self.store.encrypting(key).ok_or_else(refusal)?, ..self.clone() })
     }
 
+    /// From now on, objects under just these `prefixes` may be under a key that the store fails to read with.
+    pub fn expect_refusals(&self, prefixes: impl IntoIterator<Item = String>) {
+        self.refused_prefixes.replace(prefixes);
+    }
+
+    /// Fails if `key` is under such a prefix, and is withheld.
+    async fn check_not_withheld(&self, key: &str) -> Result<(), Unreachable> {
+        if self.refused_prefixes.cover(key) && self.is_withheld(key).boxed().await? {
+            return Err(Unreachable::under_failing_key());
+        }
+        Ok(())
+    }
+
+    /// Whether the store lists `key`, and keeps failing to give it out.
+    async fn is_withheld(&self, key: &str) -> Result<bool, Unreachable> {
+        for _ in 0..withheld::TRIES {
+            if self.once(self.store.get(key, Some(0..1))).await.is_ok() {
+                return Ok(false);
+            }
+        }
+        Ok(self.list(key, None, 1).await?.iter().any(|it| it.key == key))
+    }
+
     /// See [`Store::location`].
     pub fn location(&self) -> String {
         self.store.location()
@@ -300,7 +323,7 @@ impl Bucket {
         self.once(self.store.put(key, body, when)).await
     }
 
-    pub(crate) async fn once<T>(
+    async fn once<T>(
         &self,
         request: BoxFuture<'_, Result<T, StoreError>>,
     ) -> Result<T, Unreachable> {

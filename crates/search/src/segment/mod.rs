@@ -158,7 +158,14 @@ pub struct Segment {
     directory: Directory,
     table: Arc<RowTable>,
     indexes: Indexes,
-    weighed: Mutex<weight::Weighed>,
+    weighed: Mutex<Weighed>,
+}
+
+/// The hidden rows of a segment that have been weighed, and their logical bytes.
+#[derive(Clone, Default)]
+struct Weighed {
+    rows: crate::Hidden,
+    bytes: u64,
 }
 
 impl Segment {

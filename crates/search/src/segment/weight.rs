@@ -8,18 +8,11 @@ use freshet_model::Schema;
 
 use super::LiveSegment;
 use super::build::survey;
+use crate::Round;
 use crate::row::StoredRow;
-use crate::{Hidden, Round};
 
 /// One step reads rows from about this many bytes of blocks.
 const STEP_BYTES: u64 = 8 << 20;
-
-/// The hidden rows of a segment that have been weighed, and their logical bytes.
-#[derive(Clone, Default)]
-pub(super) struct Weighed {
-    rows: Hidden,
-    bytes: u64,
-}
 
 impl LiveSegment {
     /// Exact once every hidden row has been weighed.
