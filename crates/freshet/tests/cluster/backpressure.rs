@@ -154,3 +154,29 @@ async fn queries_that_share_a_pass_over_a_large_tail_each_get_their_own_answer()
         metrics.lines().find_map(|line| line.strip_prefix("freshet_shared_searches_total "));
     assert!(shared.unwrap().parse::<u64>().unwrap() >= 64, "{shared:?}");
 }
+
+#[tokio::test]
+async fn queries_that_wait_for_one_stuck_namespace_leave_turns_to_their_keys_others() {
+    use freshet_emulator::{Faults, Profile};
+    use futures::future::join_all;
+    let cluster = Cluster::start(1, &[]).await;
+    let client = cluster.client(0);
+    let mut names = Vec::from_iter((0..130).map(|it| format!("n-{it}")));
+    let row = serde_json::json!({"upsert_rows": [{"id": 1}]});
+    for written in join_all(names.iter().map(|name| client.write(name, &row))).await {
+        written.unwrap().ok().unwrap();
+    }
+    names.push("stuck".into());
+    let all =
+        Profile { key_contains: "stuck".into(), unavailable_share: 1.0, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    let search = async |names: &[String]| {
+        let query = serde_json::json!({"namespaces": names, "top_k": 1}).to_string();
+        client.send("POST", "/v2/query", query).await.unwrap().status
+    };
+    let narrow = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        search(&names[..2]).await
+    };
+    assert_eq!(tokio::join!(join_all((0..8).map(|_| search(&names))), narrow).1, 200);
+}

@@ -11,7 +11,7 @@ use freshet_governor::Tenant;
 use freshet_host::Host;
 use freshet_model::Error;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// For each key. It is enough for eight of the widest queries.
 const MAX_STEPS_IN_FLIGHT: usize = 1024;
@@ -21,6 +21,17 @@ const MAX_WAIT: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct FanoutTurns(Mutex<BTreeMap<Tenant, Weak<Semaphore>>>);
 
+/// One query's steps.
+#[derive(Default)]
+pub(crate) struct FanoutTurn(Option<OwnedSemaphorePermit>);
+
+impl FanoutTurn {
+    /// Gives back all but so many `steps`.
+    pub(crate) fn keep(&mut self, steps: usize) {
+        drop(self.0.as_mut().and_then(|it| it.split(it.num_permits().saturating_sub(steps))));
+    }
+}
+
 impl FanoutTurns {
     /// Waits until `tenant` may have so many more `steps` in flight, for as long as the result lives.
     pub(crate) async fn take(
@@ -28,9 +39,9 @@ impl FanoutTurns {
         host: &Host,
         tenant: Tenant,
         steps: usize,
-    ) -> Result<impl Send + use<>, Error> {
+    ) -> Result<FanoutTurn, Error> {
         let taken = host.timeout(MAX_WAIT, self.of(tenant).acquire_many_owned(steps as u32));
-        taken.await.map_err(|_| Error::Overloaded {
+        taken.await.map(|it| FanoutTurn(it.ok())).map_err(|_| Error::Overloaded {
             reason: "this key has too many queries across namespaces in flight".into(),
             retry_after: Duration::from_secs(1),
         })

@@ -36,7 +36,7 @@ use parking_lot::Mutex;
 
 use arrears::Arrears;
 use delay::SearchDelay;
-pub(crate) use fanout_turns::FanoutTurns;
+pub(crate) use fanout_turns::{FanoutTurn, FanoutTurns};
 use fifo::{Fifo, LONG_WAIT, LONGEST_BURST, Outlook};
 pub(crate) use gate::Gate;
 use growth::Growth;

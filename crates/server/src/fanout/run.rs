@@ -17,6 +17,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::merging::Merging;
+use crate::admission::FanoutTurn;
 use crate::facts::Search;
 use crate::forward::{Message, Outcome, Request};
 use crate::limits::sized;
@@ -37,6 +38,9 @@ const COPIES_OF_STEP: usize = 4;
 /// A step that gets a 429 is sent again after this pause, until the first such is so long ago.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(100);
 const MAX_TIME_REFUSED: Duration = Duration::from_secs(5);
+/// After so long with no reply, a run keeps only the turns of its steps in flight. Otherwise one stuck namespace
+/// would hold up all its key's queries.
+const STALL: Duration = Duration::from_millis(500);
 /// A node that is not told of a release within this time lets the snapshots expire.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -80,6 +84,7 @@ pub(super) struct Run<'a> {
     plan: &'a Plan,
     id: u64,
     max_width: usize,
+    turn: Mutex<FanoutTurn>,
     memory: Arc<Reservation>,
     /// The nodes that keep snapshots, once every first step has ended. Until then any node may.
     holders: Option<BTreeSet<Incarnation>>,
@@ -89,7 +94,15 @@ impl<'a> Run<'a> {
     /// So many earlier runs have been `crowded` out.
     pub fn new(router: &'a Router, plan: &'a Plan, memory: Arc<Reservation>, crowded: u32) -> Self {
         let max_width = MAX_STEPS_IN_FLIGHT.div_ceil(NARROWING.pow(crowded));
-        Self { router, plan, id: router.owner.host.random(), max_width, memory, holders: None }
+        Self {
+            router,
+            plan,
+            id: router.owner.host.random(),
+            max_width,
+            turn: Mutex::default(),
+            memory,
+            holders: None,
+        }
     }
 
     /// `None` if none of the namespaces exists.
@@ -98,7 +111,7 @@ impl<'a> Run<'a> {
         let (Router { owner, fanout_turns, .. }, width) =
             (self.router, self.width(template.body.len()));
         let turn = fanout_turns.take(&owner.host, template.tenant, width).await;
-        let _turn = turn.map_err(|refusal| Setback::Refused(refusal.into()))?;
+        *self.turn.get_mut() = turn.map_err(|refusal| Setback::Refused(refusal.into()))?;
         let merging = Box::new(Merging::new(request.clone(), names.clone(), self.memory.clone()));
 
         let first = |part| (part, Task::CountOrSearch(self.seats(part)));
@@ -158,7 +171,14 @@ impl<'a> Run<'a> {
                 let call = self.call(part, step.clone());
                 calls.push(call.map(move |reply| (part, step, width, reply)).boxed());
             }
-            let Some((part, step, width_then, reply)) = calls.next().await else { break };
+            let ended = match host.timeout(STALL, calls.next()).await {
+                Ok(ended) => ended,
+                Err(_) => {
+                    self.turn.lock().keep(calls.len());
+                    calls.next().await
+                }
+            };
+            let Some((part, step, width_then, reply)) = ended else { break };
             if matches!(&reply, Err(Setback::Refused(reply)) if reply.status == 429)
                 && host.now() < *first_refusal.get_or_insert(host.now()) + MAX_TIME_REFUSED
             {
