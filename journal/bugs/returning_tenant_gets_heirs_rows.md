@@ -19,6 +19,9 @@ Any one past holder opened a prefix. [The claims](revoked_prefix_is_given_away.m
 A claim counts the prefix's handovers. Only those with the most can come back, or be inherited from. `freshet key` passes over
 entries that a later one has inherited from.
 
+A tester of this fix found that a handover to a shorter prefix, or by `--allow-overlap`, was not counted
+(wider_heir_leaves_prefix_open). Both are now.
+
 ## Cost
 
 One empty object for each handover.

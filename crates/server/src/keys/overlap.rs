@@ -70,13 +70,30 @@ impl Prefixes {
             .is_present |= grant.is_valid();
         let hands_over = |(tenant, terms): (_, &Terms)| {
             let has_left = terms.handovers == handovers && !terms.is_present;
-            has_left && tenant != &grant.tenant && grant.is_or_inherits(tenant)
+            has_left
+                && tenant != &grant.tenant
+                && (grant.is_or_inherits(tenant)
+                    || is_new && grant.allow_overlap && grant.is_valid())
         };
         if (is_new || grant.is_valid()) && holders.iter().any(hands_over) {
             for (_, terms) in
                 holders.iter_mut().filter(|it| it.1.is_present || *it.0 == grant.tenant)
             {
                 terms.handovers = handovers.saturating_add(1);
+            }
+        }
+    }
+
+    /// Counts a handover of each longer prefix that `grant` inherits with its `short` one.
+    fn inherit_within(&mut self, grant: &Grant, short: &str) {
+        let later = self.0.range_mut::<str, _>((Bound::Excluded(short), Bound::Unbounded));
+        for (_, holders) in later.take_while(|(long, _)| long.starts_with(short)) {
+            let most = most_handovers(holders);
+            let hands_over = |(tenant, terms): (_, &Terms)| {
+                terms.handovers == most && tenant != &grant.tenant && grant.is_or_inherits(tenant)
+            };
+            if holders.iter().any(hands_over) && holders.values().all(|it| !it.is_present) {
+                holders.entry(grant.tenant).or_default().handovers = most.saturating_add(1);
             }
         }
     }
@@ -97,6 +114,9 @@ impl Prefixes {
         given.retain(|(grant, prefix)| !self.would_inherit(grant, prefix));
         given.sort_by_key(|(grant, _)| (!grant.inherits.is_empty(), grant.is_valid()));
         given.iter().for_each(|(grant, prefix)| self.admit(grant, prefix));
+        for (grant, prefix) in given.iter().filter(|(grant, _)| grant.is_valid()) {
+            self.inherit_within(grant, prefix);
+        }
         for (grant, prefix) in given.iter().filter(|_| is_sound) {
             self.terms(prefix, grant.tenant).is_exclusive = false;
         }
