@@ -16,11 +16,14 @@ A segment's bytes are prorated by its count of live rows, until it is rewritten.
 
 ## Fix
 
-Before a write is refused for the quota, the owner reads the hidden rows and subtracts their exact size. Each segment
+If a namespace would be over its quota with its hidden rows, the owner reads them and subtracts their exact size. Each segment
 remembers what has been weighed, so a row is read once. One write spends at most 5 s on it, and the next goes on.
+
+At first it did so only before a refusal. A tester of the fix then got past a quota by deleting small rows
+(small_deletes_lift_quota).
 
 Exact bills need that for every overwrite, which would read each replaced row from the bucket, or a new column in segments.
 
 ## Cost
 
-Only writes at their quota pay: one read of each hidden row, and a pass over the unindexed ones.
+Only writes near their quota pay: one read of each hidden row, and a pass over the unindexed ones.

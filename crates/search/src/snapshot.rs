@@ -276,16 +276,33 @@ impl Snapshot {
         self.0.size
     }
 
-    /// Takes one step towards its exact logical bytes, and gives them after the last. Each hidden row is read only once.
-    pub fn weigh(&self, reader: &Reader) -> Result<Option<u64>, ReadError> {
+    /// No less than its exact logical bytes, of which [`Self::size`] gives an estimate.
+    pub fn most_logical_bytes(&self) -> u64 {
+        let in_tail = self.chunks().map(Chunk::document_bytes);
+        self.0
+            .segments
+            .iter()
+            .map(LiveSegment::most_logical_bytes)
+            .chain(in_tail)
+            .fold(0, u64::saturating_add)
+    }
+
+    /// Whether its rows have `limit` logical bytes or more, or `None` if that takes a further call. It reads no more
+    /// hidden rows than it must, and none twice.
+    pub fn has_reached(&self, limit: u64, reader: &Reader) -> Result<Option<bool>, ReadError> {
         let Contents { schema, segments, tail, .. } = &*self.0;
+        let in_tail: u64 = tail.select(None)?.documents(tail).map(|it| it.logical_bytes()).sum();
+        if segments.iter().map(LiveSegment::most_logical_bytes).fold(in_tail, u64::saturating_add)
+            < limit
+        {
+            return Ok(Some(false));
+        }
         for live in segments {
             if live.weigh_more(schema, reader)? {
                 return Ok(None);
             }
         }
-        let in_tail: u64 = tail.select(None)?.documents(tail).map(|it| it.logical_bytes()).sum();
-        Ok(Some(segments.iter().map(LiveSegment::logical_bytes).fold(in_tail, u64::saturating_add)))
+        Ok(Some(true))
     }
 
     /// The memory that the tail's indexes take beyond what the size of its rows would suggest.

@@ -318,6 +318,8 @@ async fn deleting_the_largest_rows_makes_room_under_a_quota() {
         assert_eq!(write(json!({"upsert_rows": rows[..100]})).await, 200);
         assert_eq!(write(json!({"upsert_rows": rows[1..2]})).await, 403);
     }
+    assert_eq!(write(json!({"deletes": Vec::from_iter(1..1000)})).await, 200);
+    assert_eq!(write(json!({"upsert_rows": rows[1..2]})).await, 403, "small rows make no room");
 }
 
 #[tokio::test]

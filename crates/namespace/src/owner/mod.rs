@@ -183,7 +183,7 @@ impl Owner {
 
     /// Whether its rows have `limit` logical bytes or more.
     pub async fn has_reached(&self, call: &Call, limit: u64) -> Result<bool, Failure> {
-        self.replica.has_reached(&*self.tenure, call.deadline, limit).await
+        Ok(self.replica.has_reached(call.deadline, limit).await?)
     }
 
     /// Has the writes so far indexed promptly, however many small folds the node is making.

@@ -107,27 +107,26 @@ impl Replica {
         Ok(Metadata { recall: self.measurements.measured(&metadata.schema), ..metadata })
     }
 
-    /// Whether its rows have `limit` logical bytes or more. True also if finding that out takes too long.
-    pub(crate) async fn has_reached(
-        &self,
-        freshness: &impl Freshness,
-        deadline: Instant,
-        limit: u64,
-    ) -> Result<bool, Failure> {
+    /// Whether the rows that it now holds have `limit` logical bytes or more. If finding that out takes too long, it
+    /// goes by the estimate.
+    pub(crate) async fn has_reached(&self, deadline: Instant, limit: u64) -> Result<bool, Error> {
         const MAX_WEIGHING: Duration = Duration::from_secs(5);
-        let snapshot = self.fresh(freshness, deadline).await?.snapshot;
+        let snapshot = self.read(|state| state.documents.snapshot().cloned())?;
+        let Some(snapshot) = snapshot.filter(|it| it.most_logical_bytes() >= limit) else {
+            return Ok(false);
+        };
         let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
         let _hold = self.context.holds.for_query(&snapshot);
         // The next call goes on where this one stops.
         let end = deadline.min(self.context.host.now() + MAX_WEIGHING);
         while self.context.host.now() < end {
             let snapshot = snapshot.clone();
-            let step = move |reader: &_| snapshot.weigh(reader);
-            if let Some(bytes) = loader.run(Some(Lane::Query), step).await? {
-                return Ok(bytes >= limit);
+            let step = move |reader: &_| snapshot.has_reached(limit, reader);
+            if let Some(has_reached) = loader.run(Some(Lane::Query), step).await? {
+                return Ok(has_reached);
             }
         }
-        Ok(true)
+        Ok(snapshot.size().logical_bytes >= limit)
     }
 
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown

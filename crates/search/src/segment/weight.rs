@@ -22,6 +22,11 @@ impl LiveSegment {
         crate::prorate(bytes, self.live_rows(), segment.rows() - weighed.rows.count())
     }
 
+    /// What its live rows have if the hidden ones that have not been weighed are empty.
+    pub fn most_logical_bytes(&self) -> u64 {
+        self.segment.logical_bytes().saturating_sub(self.segment.weighed.lock().bytes)
+    }
+
     /// Weighs some more hidden rows. False if none was left.
     pub fn weigh_more(&self, schema: &Schema, reader: &Reader) -> Result<bool, ReadError> {
         let (table, mut weighed) = (self.segment.table(), self.segment.weighed.lock().clone());

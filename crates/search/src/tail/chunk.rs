@@ -83,7 +83,7 @@ impl Chunk {
         self.0.excess_bytes
     }
 
-    pub(super) fn document_bytes(&self) -> u64 {
+    pub(crate) fn document_bytes(&self) -> u64 {
         self.0.document_bytes
     }
 

@@ -382,10 +382,9 @@ impl Owner {
             return Ok(None);
         }
         match self.namespaces.size(&work.call).boxed().await {
-            Ok(size) => {
-                let limit = max_namespace_bytes.map_or(u64::MAX, |limit| limit.get());
-                let is_full = size.logical_bytes >= limit
-                    && self.namespaces.has_reached(&work.call, limit).boxed().await?;
+            Ok(_) => {
+                let Some(limit) = max_namespace_bytes.map(|it| it.get()) else { return Ok(None) };
+                let is_full = self.namespaces.has_reached(&work.call, limit).boxed().await?;
                 Ok(is_full.then(|| exceeded("max_namespace_bytes", limit, "delete some rows")))
             }
             Err(Failure::Error(Error::NotFound(_))) => {
