@@ -5,8 +5,8 @@
 //! missing, a first attempt must show the [`presence`] of its client.
 
 pub(crate) mod descriptions;
+pub(crate) mod digesting;
 pub(crate) mod duplicates;
-pub(crate) mod expired;
 pub(crate) mod identity;
 pub(crate) mod inherited;
 pub(crate) mod last_changes;

@@ -17,7 +17,7 @@ use freshet_format::ObjectId;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::{Deletion, ReceiptsInfo};
-use freshet_storage::receipts::{Gap, Receipt};
+use freshet_storage::receipts::Receipt;
 use freshet_storage::retention::purging::PurgeRequest;
 use tokio::sync::oneshot;
 
@@ -29,12 +29,13 @@ use crate::call::Call;
 use crate::context::SETTLE_LIMIT;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::deletion::{self, is_log_foreign};
+use crate::owner::digests::find_earlier;
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::renewals::counts_copies;
 use crate::owner::retention::{check_room, chosen_period};
 use crate::owner::saved_receipts::{
-    Salvage, find_lost_receipts, find_unloaded_receipts, store_receipts,
+    Salvage, find_lost_receipts, find_unloaded_receipts, gaps_for, store_receipts,
 };
 use crate::owner::tenure::Tenure;
 use crate::owner::{overdue, purge};
@@ -58,7 +59,7 @@ impl Writer {
         Box::pin(deletion::prepare(&self.tenure, call.deadline)).await?;
         let (lost, mut unloaded_receipts) = self.survey_receipts(call, true).await?;
         let salvage = Salvage::new(&lost, &unloaded_receipts);
-        unloaded_receipts.extend(lost.iter().map(|info| Receipt::gap(Gap::Lost, info.last_issued)));
+        unloaded_receipts.extend(gaps_for(&lost));
         let allowed = |state: &State| match state.documents {
             Documents::Absent if lost.is_empty() => Err(not_found(&call.name)),
             _ => state.properties.check_writable().map(|()| true),
@@ -173,7 +174,7 @@ impl Writer {
         let describe = async { Ok(describe().as_ref().map(descriptions::encode)) };
         let mut salvage = Salvage::default();
         if update.read_only == Some(false) {
-            let (lost, unloaded) = self.survey_receipts(call, !identity.may_fall_in_gap()).await?;
+            let (lost, unloaded) = self.survey_receipts(call, identity.may_be_first()).await?;
             salvage = Salvage::new(&lost, &unloaded);
         }
         self.change(call, identity, &salvage, allowed, describe, || Change::Metadata(update)).await
@@ -213,8 +214,9 @@ impl Writer {
         describe: impl Future<Output = Result<Option<Bytes>, Error>>,
         change: impl FnOnce() -> Change,
     ) -> Result<WriteOutcome, Failure> {
+        let earlier = find_earlier(&self.tenure, identity, call.deadline).await;
         let mut paused = self.pause(call.deadline).await?;
-        let verdict = paused.group_commit.judge_with(salvage, identity).await;
+        let verdict = paused.group_commit.judge_with(salvage, identity, &earlier).await;
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
                 paused.group_commit.check_presence(call.presence, identity)?;
