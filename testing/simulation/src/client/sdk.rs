@@ -21,7 +21,7 @@ const MAX_RETRIES: u64 = 4;
 const LONGEST_HOLD: Duration = ms(8_000);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Sdk {
+pub(crate) enum Sdk {
     /// It only numbers its attempts, as earlier versions do.
     Counting,
     /// As for Python and TypeScript, it also fetches the location of a 202, with retries of their own.
@@ -30,7 +30,7 @@ enum Sdk {
 }
 
 impl Sdk {
-    fn request(self, call: &Call, retry_count: u64) -> Request<Bytes> {
+    pub(crate) fn request(self, call: &Call, retry_count: u64) -> Request<Bytes> {
         let mut request = call.clone().into_request(Some(("x-stainless-retry-count", retry_count)));
         let mut add =
             |name, value| request.headers_mut().insert(name, HeaderValue::from_static(value));
@@ -44,7 +44,7 @@ impl Sdk {
     }
 }
 
-fn fetch_of(location: &Value) -> Call {
+pub(crate) fn fetch_of(location: &Value) -> Call {
     let location = location.as_str().expect("a change's 202 has a location");
     Call::get(format!("/{}", location.trim_start_matches("../")))
 }
@@ -160,6 +160,37 @@ impl Client {
         let attempt = interpret(namespace, operation, reply);
         tracing::debug!(node, namespace, retry_count, ?operation, ?attempt, "client");
         attempt
+    }
+
+    /// The first attempt of an SDK that fetches deferred answers, and its fetch. Neither is retried or recorded.
+    pub async fn send_deferrable(
+        &self,
+        namespace: &str,
+        operation: &Operation,
+    ) -> Attempt<(u16, Value)> {
+        match self.send_unfetched(namespace, operation).await {
+            Attempt::Answered((202, location)) => self.fetch(&location).await,
+            attempt => attempt,
+        }
+    }
+
+    /// Only that first attempt.
+    pub async fn send_unfetched(
+        &self,
+        namespace: &str,
+        operation: &Operation,
+    ) -> Attempt<(u16, Value)> {
+        self.send_first(&Call::of(namespace, operation)).await
+    }
+
+    /// Only that fetch.
+    pub async fn fetch(&self, location: &Value) -> Attempt<(u16, Value)> {
+        self.send_first(&fetch_of(location)).await
+    }
+
+    async fn send_first(&self, call: &Call) -> Attempt<(u16, Value)> {
+        let request = (Sdk::Fetching.request(call, 0), Socket::Open);
+        exchange(self.fleet.clone(), self.any_node(), request, CALM_PATIENCE).await
     }
 
     /// One attempt at one node, unrecorded, whose client has closed its connection already.
