@@ -4,29 +4,23 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
+There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
 | [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | partly fixed | lost data | A node whose endpoint came to lead to a copy of the bucket lost writes, and stayed stale |
 | [frozen_router](frozen_router.md) | partly fixed | lost data | A frozen node passed on the write that it held, which undid later acknowledged writes |
-| [kill_loses_record_of_deletion](kill_loses_record_of_deletion.md) | partly fixed | lost data | A kill lost the record of an acknowledged deletion |
 | [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entry went unreported, even by `verify` |
 | [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
-| [runtime_copies_a_write](runtime_copies_a_write.md) | open | lost data | Some JavaScript runtimes send an SDK's write twice, and both are applied |
-| [slow_deletion_shortens_retention](slow_deletion_shortens_retention.md) | partly fixed | lost data | A slow PUT shortened the time to undelete |
 | [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
+| [cursor_skips_row](cursor_skips_row.md) | open | wrong answer | A row that `ANN` misses on its page comes on no later one |
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
 | [import_misreads](import_misreads.md) | partly fixed | wrong answer | An import misread durations, pandas' default JSON and an emptied namespace |
-| [match_across_fragments_has_no_highlight](match_across_fragments_has_no_highlight.md) | open | wrong answer | A match that spans fragments gets no highlight |
+| [offset_pages_shift](offset_pages_shift.md) | open | wrong answer | `ANN` pages by `offset` can repeat or skip a row with no write |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
-| [readings_stop_silently](readings_stop_silently.md) | open | wrong answer | Under `legal`, spaced initials are not found after very many others |
-| [spread_pages_follow_the_cache](spread_pages_follow_the_cache.md) | open | wrong answer | Pages of a spread namespace repeat a row when a holder stops |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries until a peer has told it |
-| [ts_copy_denies_its_source](ts_copy_denies_its_source.md) | open | wrong answer | After a client hangs up during a copy's swap, a later copy can get a 404 for a source that exists |
-| [ts_copy_gets_deleted_source](ts_copy_gets_deleted_source.md) | open | wrong answer | A new copy that is deferred can get the rows of an abandoned copy's deleted source |
 | [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
@@ -39,30 +33,29 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [survivor_waits_out_back_off](survivor_waits_out_back_off.md) | partly fixed | lost service | When the winner of a split died, the loser waited out its longest back-off |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
-| [crop_counts_spellings](crop_counts_spellings.md) | open | broken promise | `max_chars` takes the spellings of one word for different matches |
-| [deleted_rows_still_fill_quota](deleted_rows_still_fill_quota.md) | open | broken promise | Deleted rows still fill a quota, and are billed |
+| [deleted_rows_still_fill_quota](deleted_rows_still_fill_quota.md) | partly fixed | broken promise | Deleted rows filled a quota, and can still be billed |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
-| [purge_done_before_late_put](purge_done_before_late_put.md) | open | broken promise | A PUT that timed out can land after a purge is done |
+| [purge_done_before_late_put](purge_done_before_late_put.md) | partly fixed | broken promise | A PUT that timed out can land after a purge is done |
 | [purges_take_longer](purges_take_longer.md) | open | broken promise | The deadline for purging was lengthened, and gained exceptions |
 | [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | open | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
-| [small_owner_collects_nothing](small_owner_collects_nothing.md) | partly fixed | broken promise | Deleted rows stayed in the bucket if their owner could not hold an earlier owner's last entry |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
 | [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
-| [verify_names_a_sound_piece](verify_names_a_sound_piece.md) | partly fixed | broken promise | `verify --backup` named a sound object in place of the damaged one |
 | [ack_after_rollback](ack_after_rollback.md) | fixed | lost data | An owner went on acknowledging writes after its namespace had been rolled back |
 | [adopt_turns_features_off](adopt_turns_features_off.md) | fixed | lost data | The repair of an old roster turned features off, and so undo |
 | [async_delete_applied_twice](async_delete_applied_twice.md) | fixed | lost data | One deletion by the asynchronous Python SDK took effect twice, and erased acknowledged writes |
 | [backup_takes_damaged_log_for_whole](backup_takes_damaged_log_for_whole.md) | fixed | lost data | A backup took a damaged log for a whole one |
 | [busy_minute_loses_usage](busy_minute_loses_usage.md) | fixed | lost data | A busy minute lost usage |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
+| [cancelled_restore_pins_old_backup](cancelled_restore_pins_old_backup.md) | fixed | lost data | A restore that was cancelled made a later one bring back an old backup |
 | [clock_ends_undelete](clock_ends_undelete.md) | fixed | lost data | One node's wrong time of day ended the time to undelete |
 | [codes_in_a_list_become_floats](codes_in_a_list_become_floats.md) | fixed | lost data | Codes in PostgreSQL's array became floats |
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
 | [condition_of_another_kind](condition_of_another_kind.md) | fixed | lost data | A condition of the wrong kind was ignored |
 | [copy_deletes_our_entries](copy_deletes_our_entries.md) | fixed | lost data | The deleted head and floor of an unadopted copy got our entries collected |
+| [copy_lost_in_upgrade](copy_lost_in_upgrade.md) | fixed | lost data | During an upgrade, deleting the source of a copy could lose both |
 | [damaged_catalog_drops_namespaces](damaged_catalog_drops_namespaces.md) | fixed | lost data | After one damaged catalog, a partial backup destroyed the other namespaces' backups |
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
 | [damaged_put](damaged_put.md) | fixed | lost data | A PUT that was damaged on its way was saved and acknowledged |
@@ -74,6 +67,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [dropped_word_at_edge](dropped_word_at_edge.md) | fixed | lost data | A dropped word at the end of a phrase stood for no word, so a delete of `not guilty` removed `guilty` |
 | [entries_behind_a_copys_seal](entries_behind_a_copys_seal.md) | fixed | lost data | The head and floor of a copy that was made under our owner got that owner's later entries collected |
 | [entry_over_4_gib](entry_over_4_gib.md) | fixed | lost data | With a backlog limit over 4 GiB, an acknowledged write could never be read back |
+| [erase_takes_inner_tenant](erase_takes_inner_tenant.md) | fixed | lost data | Erasing a tenant also erased one whose prefix lay within its own |
 | [failed_import_claims_any_namespace](failed_import_claims_any_namespace.md) | fixed | lost data | After a run that wrote nothing, `import --all` overwrote a live namespace |
 | [failed_restore_pins_old_backup](failed_restore_pins_old_backup.md) | fixed | lost data | A restore that had failed made a later one bring back an old backup |
 | [feature_is_on_before_nodes_know](feature_is_on_before_nodes_know.md) | fixed | lost data | A deletion just after `format-6` was turned on could not be undone |
@@ -94,13 +88,17 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [import_second_csv_changes_values](import_second_csv_changes_values.md) | fixed | lost data | An import stored `1.10` as `1.1` from a second CSV file |
 | [import_takes_a_page_for_success](import_takes_a_page_for_success.md) | fixed | lost data | An import took a load balancer's own 200 for a saved batch |
 | [keep_destroys_another_clusters_backup](keep_destroys_another_clusters_backup.md) | fixed | lost data | `--keep` destroyed the only backup of a lost cluster |
+| [kill_loses_record_of_deletion](kill_loses_record_of_deletion.md) | fixed | lost data | A kill lost the record of an acknowledged deletion |
 | [late_attempt_without_receipt](late_attempt_without_receipt.md) | fixed | lost data | A resend that found no namespace, or was refused, did not stop its delayed first attempt |
 | [late_purge_ends_undo](late_purge_ends_undo.md) | fixed | lost data | A late attempt at a purge purged again, and ended a week's history |
 | [late_start_undoes_deletion](late_start_undoes_deletion.md) | fixed | lost data | Each attempt to start a copy in the background was a new copy |
 | [later_entries_collected](later_entries_collected.md) | fixed | lost data | Under a head that had gone back, a later owner's log was collected |
+| [leap_second_comes_too_early](leap_second_comes_too_early.md) | fixed | lost data | `23:59:60Z` counted as before `23:59:59.5Z` |
+| [legal_false_matches](legal_false_matches.md) | fixed | lost data | Under `legal`, a delete for `B.C.` took `sold to B. C sued` |
 | [longer_retention_misses_past](longer_retention_misses_past.md) | fixed | lost data | Settings did not reach the past from before a copy refilled the namespace |
 | [lost_middle_entry](lost_middle_entry.md) | fixed | lost data | One lost log entry silently ended the log, and the acknowledged entries after it were deleted |
 | [lost_seal](lost_seal.md) | fixed | lost data | After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read |
+| [mistyped_url_is_a_folder](mistyped_url_is_a_folder.md) | fixed | lost data | A backup to `s3:/bucket` went to a local folder |
 | [named_partitions_lose_their_column](named_partitions_lose_their_column.md) | fixed | lost data | A partition that was named on the command line lost its attribute |
 | [old_head_gets_objects_collected](old_head_gets_objects_collected.md) | fixed | lost data | An owner that believed an old head folded and deleted entries that the true head needed |
 | [older_build](older_build.md) | fixed | lost data | An older build joined a newer one's cluster, reported its data as damaged and deleted a read-only namespace |
@@ -108,6 +106,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [parquet_list_becomes_a_second_vector](parquet_list_becomes_a_second_vector.md) | fixed | lost data | A Parquet list became a second vector, and was rounded |
 | [paused_backup_reports_a_damaged_backup](paused_backup_reports_a_damaged_backup.md) | fixed | lost data | A command that had lost the archive's lock could still harm it |
 | [peer_stays_in_doubt](peer_stays_in_doubt.md) | fixed | lost data | After an ordinary outage a sound node stayed in doubt for ever, so it caught no copy |
+| [progress_of_another_export](progress_of_another_export.md) | fixed | lost data | `import --all` took one export's progress for another's |
 | [purge_ends_undelete](purge_ends_undelete.md) | fixed | lost data | A deletion during a purge could not be undone |
 | [quiet_owner_forgives_rollback](quiet_owner_forgives_rollback.md) | fixed | lost data | An owner that found its log and its floor rolled back left no sign of that |
 | [quoted_cell_becomes_null](quoted_cell_becomes_null.md) | fixed | lost data | A quoted empty string in CSV became null |
@@ -121,6 +120,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [reused_key](reused_key.md) | fixed | lost data | Another change under a used `Idempotency-Key` got a 200, and was never applied |
 | [revoked_key_forgets_resends](revoked_key_forgets_resends.md) | fixed | lost data | A revoked key hid receipts, so duplicates destroyed a hold and brought rows back |
 | [rotation_splits_a_record](rotation_splits_a_record.md) | fixed | lost data | A full disk left an audit record in halves |
+| [runtime_copies_a_write](runtime_copies_a_write.md) | fixed | lost data | Some JavaScript runtimes send an SDK's write twice, and both are applied |
 | [schema_first](schema_first.md) | fixed | lost data | A first write of only a schema was acknowledged and thrown away |
 | [second_delete_ends_undelete](second_delete_ends_undelete.md) | fixed | lost data | A second deletion of a deleted namespace ended its time to undelete |
 | [second_npy_overwrites_the_first](second_npy_overwrites_the_first.md) | fixed | lost data | A second `.npy` file replaced the rows of the first |
@@ -128,6 +128,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [serves_on_unsafe_store](serves_on_unsafe_store.md) | fixed | lost data | A node served on a store that the doctor calls unsafe |
 | [set_aside_cannot_be_undeleted](set_aside_cannot_be_undeleted.md) | fixed | lost data | A namespace that its node could not load was deleted with no past |
 | [shorter_flag_cuts_earlier_past](shorter_flag_cuts_earlier_past.md) | fixed | lost data | A shorter `--retention` cut a past that was kept under the longer one |
+| [slow_deletion_shortens_retention](slow_deletion_shortens_retention.md) | fixed | lost data | A slow PUT shortened the time to undelete |
 | [source_deleted_during_copy](source_deleted_during_copy.md) | fixed | lost data | Deleting a copy's source, as the API allows, lost both the source and the copy |
 | [source_forgets_running_copy](source_forgets_running_copy.md) | fixed | lost data | A change of the destination's settings made the source forget a running copy |
 | [spurious_404](spurious_404.md) | fixed | lost data | After one false 404 for a head, a delete got a 200 and deleted nothing |
@@ -139,15 +140,19 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
 | [upgraded_node_passes_row_delete_to_old_owner](upgraded_node_passes_row_delete_to_old_owner.md) | fixed | lost data | During an upgrade, a DELETE that named rows still deleted the namespace |
+| [write_ignores_query_string](write_ignores_query_string.md) | fixed | lost data | A write ignored its query string |
+| [wrong_clock_misdates_backup](wrong_clock_misdates_backup.md) | fixed | lost data | A wrong clock misdated a backup |
 | [absent_after_undelete](absent_after_undelete.md) | fixed | wrong answer | `as_of` said that a namespace had been deleted, at a time when it had been brought back |
 | [address_serves_another_key](address_serves_another_key.md) | fixed | wrong answer | A deferred change's address served another key, named no actor, and left a path prefix |
 | [as_of_misses_write_in_flight](as_of_misses_write_in_flight.md) | fixed | wrong answer | Two holds as of one time had different rows |
+| [at_falls_back_to_spared_backup](at_falls_back_to_spared_backup.md) | fixed | wrong answer | `--at` took an older backup in the place of one that was removed |
 | [backup_has_write_that_is_lost](backup_has_write_that_is_lost.md) | fixed | wrong answer | A backup silently held an unacknowledged write that the cluster never showed |
 | [backup_misses_spare_behind_seals](backup_misses_spare_behind_seals.md) | fixed | wrong answer | Two more readers of the log missed an entry's spare key |
 | [backup_mixes_two_instants](backup_mixes_two_instants.md) | fixed | wrong answer | A backup had a write, but not a setting that was made before it |
 | [backup_tools_accept_a_mistyped_name](backup_tools_accept_a_mistyped_name.md) | fixed | wrong answer | A name that matched nothing was a success |
 | [busy_node](busy_node.md) | fixed | wrong answer | A busy node gave a new namespace a reduced effort |
 | [changed_queries](changed_queries.md) | fixed | wrong answer | After the queries changed, the next ones got the old ones' effort |
+| [copy_of_refused_deferral_is_applied](copy_of_refused_deferral_is_applied.md) | fixed | wrong answer | A late copy of a deferred call was applied after that call had been refused |
 | [copy_onto_itself](copy_onto_itself.md) | fixed | wrong answer | A namespace that was copied onto itself got back rows that were deleted meanwhile |
 | [creation_stamp_moves](creation_stamp_moves.md) | fixed | wrong answer | A takeover just after a creation moved `created_at`, and `as_of` refused the first state |
 | [damaged_seal_lists_a_name](damaged_seal_lists_a_name.md) | fixed | wrong answer | A damaged seal made the list call show a namespace that never existed |
@@ -168,6 +173,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [fused_name_twice](fused_name_twice.md) | fixed | wrong answer | A fused row could have one name twice, for an attribute and for a computed value |
 | [fusion_drops_computed_attribute](fusion_drops_computed_attribute.md) | fixed | wrong answer | A fusion dropped one of two computed attributes of one name |
 | [fusion_rounding](fusion_rounding.md) | fixed | wrong answer | A fusion's sums were rounded to 32 bits, so with a large constant its rows came in the order of their ids |
+| [future_as_of_hides_later_writes](future_as_of_hides_later_writes.md) | fixed | wrong answer | A copy by a clock that was ahead hid later writes from a hold |
 | [fuzzy_final_sigma](fuzzy_final_sigma.md) | fixed | wrong answer | A `Fuzzy` that ignored case took a final sigma for an edit |
 | [fuzzy_highlight_ignores_clash](fuzzy_highlight_ignores_clash.md) | fixed | wrong answer | A clash of tokenizers got no 400 in a fuzzy highlight |
 | [groups_are_cut](groups_are_cut.md) | fixed | wrong answer | A reply left out groups with no sign |
@@ -193,6 +199,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [long_scores_at_extremes](long_scores_at_extremes.md) | fixed | wrong answer | Long scores that overflowed or underflowed could put rows out of order, or out of an answer |
 | [long_token](long_token.md) | fixed | wrong answer | A filter ignored a word that was too long to index |
 | [lucky_estimates](lucky_estimates.md) | fixed | wrong answer | Estimates that were only lucky ruled out rows of the answer |
+| [match_across_fragments_has_no_highlight](match_across_fragments_has_no_highlight.md) | fixed | wrong answer | A match that spans fragments gets no highlight |
 | [mean_outside_its_values](mean_outside_its_values.md) | fixed | wrong answer | `Avg` could exceed `Max` |
 | [metadata_shows_half_an_update](metadata_shows_half_an_update.md) | fixed | wrong answer | The metadata showed half of an update |
 | [mixed_leases](mixed_leases.md) | fixed | wrong answer | A node without a lease passed on stale answers from an owner that had one |
@@ -218,10 +225,14 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [possessive_of_initials](possessive_of_initials.md) | fixed | wrong answer | Under the legal tokenizer, the phrases `the US's` and `the U.S.'s` do not find each other |
 | [prefix_longer_than_stem](prefix_longer_than_stem.md) | fixed | wrong answer | Under stemming, a prefix that was longer than the stem found nothing |
 | [probe_ends_too_soon](probe_ends_too_soon.md) | fixed | wrong answer | A follower took a false 404, or a lost entry beside an old floor, for the end of the log |
+| [readings_stop_silently](readings_stop_silently.md) | fixed | wrong answer | Under `legal`, spaced initials are not found after very many others |
 | [resend_after_lost_reply](resend_after_lost_reply.md) | fixed | wrong answer | One lost reply let an official SDK's resend bring a deleted row back |
 | [resend_over_quota](resend_over_quota.md) | fixed | wrong answer | The resend of an applied write got a 403 at its key's quota, which says that nothing was applied |
+| [restore_hides_branch_from_prefix](restore_hides_branch_from_prefix.md) | fixed | wrong answer | Before `format-7`, a restore made a written branch pass for a hold |
+| [restored_hold_is_searched](restored_hold_is_searched.md) | fixed | wrong answer | A search by prefix showed the rows of a restored hold |
 | [restored_namespace_is_not_listed](restored_namespace_is_not_listed.md) | fixed | wrong answer | Listings left out a restored namespace |
 | [revoked_past_is_called_damage](revoked_past_is_called_damage.md) | fixed | wrong answer | A refused key in the log was taken for damage |
+| [revoked_rows_still_come_back](revoked_rows_still_come_back.md) | fixed | wrong answer | A late attempt with no key brought back a namespace that was deleted under a revoked key |
 | [rotation](rotation.md) | fixed | wrong answer | At some lengths of vector no effort was enough, and the reported recall was false |
 | [same_word_other_token](same_word_other_token.md) | fixed | wrong answer | Keyword search missed words that a reader could see |
 | [score_rounding](score_rounding.md) | fixed | wrong answer | Scores were rounded to 32 bits before rows were ranked, so times a second apart came in the wrong order |
@@ -232,6 +243,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [signs_beside_a_near_row](signs_beside_a_near_row.md) | fixed | wrong answer | Signs ruled out too many rows when the nearest row was far nearer than the rest |
 | [slow_upload_outlasts_key](slow_upload_outlasts_key.md) | fixed | wrong answer | A slow upload outlasted the five minutes of its key, and was applied a second time |
 | [small_promises](small_promises.md) | fixed | wrong answer | A fusion ignored `top_k`, the legal tokenizer missed spellings of initials, and a schema at its limits was refused |
+| [spread_pages_follow_the_cache](spread_pages_follow_the_cache.md) | fixed | wrong answer | Pages of a spread namespace repeat a row when a holder stops |
 | [stale_hint](stale_hint.md) | fixed | wrong answer | A low effort outlived the queries and the rows that it was learned from |
 | [stale_on_an_old_copy](stale_on_an_old_copy.md) | fixed | wrong answer | For a second or two, a node that was led to an old copy of the bucket answered from it |
 | [stale_on_wrong_evidence](stale_on_wrong_evidence.md) | fixed | wrong answer | With `--presume-dead-after`, one suspended machine served deleted rows |
@@ -239,9 +251,12 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [stamp_goes_back](stamp_goes_back.md) | fixed | wrong answer | A query gave a stamp from before acknowledged writes |
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
 | [sum_loses_small_values](sum_loses_small_values.md) | fixed | wrong answer | A sum of floats lost its small values if larger ones of two sizes cancelled |
+| [sum_stops_at_greatest](sum_stops_at_greatest.md) | fixed | wrong answer | A sum or a score that overflowed was shown as the greatest float |
 | [times_are_cut](times_are_cut.md) | fixed | wrong answer | Times were cut in filters, so a delete took a row outside its bound |
 | [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
 | [true_resets_text_options](true_resets_text_options.md) | fixed | wrong answer | `"full_text_search": true` reset an attribute's options |
+| [ts_copy_denies_its_source](ts_copy_denies_its_source.md) | fixed | wrong answer | After a client hangs up during a copy's swap, a later copy can get a 404 for a source that exists |
+| [ts_copy_gets_deleted_source](ts_copy_gets_deleted_source.md) | fixed | wrong answer | A new copy that is deferred can get the rows of an abandoned copy's deleted source |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [typeset_signs](typeset_signs.md) | fixed | wrong answer | Under `legal`, `®`, `№` and `œ` hid a phrase |
 | [verify_beside_a_copy](verify_beside_a_copy.md) | fixed | wrong answer | `freshet verify` can call a sound namespace damaged if a copy fills it meanwhile |
@@ -253,6 +268,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [wrapped_line_ends_sentence](wrapped_line_ends_sentence.md) | fixed | wrong answer | A line break ends a sentence, though the line was only wrapped |
 | [zero_query_ends_after_one_page](zero_query_ends_after_one_page.md) | fixed | wrong answer | A cursor ended after one page for a query of zeros |
 | [backup_gets_clusters_token](backup_gets_clusters_token.md) | fixed | security | The cluster's session token went to the backups' store |
+| [branch_leaves_its_key](branch_leaves_its_key.md) | fixed | security | A branch could ask to do without its source's key |
 | [canary_has_another_key_version](canary_has_another_key_version.md) | fixed | security | A revocation was missed after a key's rotation |
 | [copy_drops_attributes_without_right](copy_drops_attributes_without_right.md) | fixed | security | A key that may not delete dropped attributes by a copy |
 | [empty_array](empty_array.md) | fixed | security | An empty array became null if it was the first value of its attribute |
@@ -269,9 +285,11 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [prefix_opens_after_restore](prefix_opens_after_restore.md) | fixed | security | A restore opened a departed tenant's prefix |
 | [prefix_opens_at_restart](prefix_opens_at_restart.md) | fixed | security | A restart let `acme-` read `acme-labs-` |
 | [prefix_search_reads_holds](prefix_search_reads_holds.md) | fixed | security | A search by prefix showed the rows of legal holds |
+| [prefix_still_reads_some_holds](prefix_still_reads_some_holds.md) | fixed | security | A search by prefix still showed the rows of some holds |
 | [refusal_is_stored_without_key](refusal_is_stored_without_key.md) | fixed | security | A refused first write's value was stored without the customer's key |
 | [rename_opens_inner_tenant](rename_opens_inner_tenant.md) | fixed | security | Handing a prefix over opened other tenants, and some passed unasked |
 | [resumed_restore_keeps_old_key](resumed_restore_keeps_old_key.md) | fixed | security | A resumed restore left segments under the old key |
+| [returning_tenant_gets_heirs_rows](returning_tenant_gets_heirs_rows.md) | fixed | security | A prefix's earlier tenant, or its heir, got a later tenant's rows |
 | [revocation_is_missed](revocation_is_missed.md) | fixed | security | A revocation in other words was taken for an outage |
 | [revoked_key](revoked_key.md) | fixed | security | A revoked key could read and delete for two hours, by sending its body slowly |
 | [revoked_key_leaves_prefix_open](revoked_key_leaves_prefix_open.md) | fixed | security | A revoked read key opened another tenant's prefix to its tenant's write key |
@@ -306,6 +324,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [large_segment_never_reaches_folder](large_segment_never_reaches_folder.md) | fixed | crash or hang | On a slow disk, a large segment was begun again for ever |
 | [lasting_memory](lasting_memory.md) | fixed | crash or hang | Memory that nobody was charged for killed nodes, or shut other tenants out |
 | [long_strings_fill_memory](long_strings_fill_memory.md) | fixed | crash or hang | Long strings that begin alike made a namespace too large to open |
+| [memory_watch_ends_unseen](memory_watch_ends_unseen.md) | fixed | crash or hang | A node that was once out of file descriptors never watched its memory again |
 | [old_directories_fill_memory](old_directories_fill_memory.md) | fixed | crash or hang | Long strings that an earlier build had indexed still killed small nodes and indexers |
 | [old_entry_fills_a_small_node](old_entry_fills_a_small_node.md) | fixed | crash or hang | The check of a head read an old log entry whole, however large |
 | [one_write_poisons](one_write_poisons.md) | fixed | crash or hang | One write within every limit left a namespace that killed each node that opened it |
@@ -342,6 +361,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [cut_link_stops_copies](cut_link_stops_copies.md) | fixed | lost service | One cut link between two nodes stopped every copy and branch between their namespaces |
 | [cut_link_stops_indexing](cut_link_stops_indexing.md) | fixed | lost service | One cut link between a node and an indexer stopped that node's indexing, and then its writes |
 | [damaged_note_stops_backups](damaged_note_stops_backups.md) | fixed | lost service | One damaged note in an archive stopped every backup, or all pruning |
+| [damaged_record_hides_the_rest](damaged_record_hides_the_rest.md) | fixed | lost service | One damaged object hid the rest of the audit log, and all usage |
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
 | [delete_refused_over_quota](delete_refused_over_quota.md) | fixed | lost service | A key over its `max_namespace_bytes` could not delete rows if its write also had an empty list of upserts |
 | [deletion_refused_for_long](deletion_refused_for_long.md) | fixed | lost service | A damaged namespace could not be deleted for far more than five minutes while listings failed |
@@ -349,6 +369,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [entry_beside_seal](entry_beside_seal.md) | fixed | lost service | The loss of an unacknowledged entry that had a seal beside it made its namespace answer 500 |
 | [expired_token_waits](expired_token_waits.md) | fixed | lost service | An expired session token did not stop a process at its start |
 | [export_never_ends_on_a_slow_link](export_never_ends_on_a_slow_link.md) | fixed | lost service | An export, or an import, could never finish over a slow link |
+| [failing_key_never_gives_424](failing_key_never_gives_424.md) | fixed | lost service | A key that the store refused with a 503 gave no 424, and its namespace could not be deleted |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
 | [floor_beyond_recorded_end](floor_beyond_recorded_end.md) | fixed | lost service | After both seals were lost, a replaced owner's floor made a sound namespace answer 500 |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
@@ -377,6 +398,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [listing_takes_too_long](listing_takes_too_long.md) | fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [listing_waits_for_floor_writes](listing_waits_for_floor_writes.md) | fixed | lost service | A listing failed while the bucket refused writes |
 | [listings_fill_memory](listings_fill_memory.md) | fixed | lost service | Listings took a node to twice its memory |
+| [loan_origin_stops_older_build](loan_origin_stops_older_build.md) | fixed | lost service | A legal hold made during an upgrade left its source unreadable to the older build |
 | [lone_survivor_blames_itself](lone_survivor_blames_itself.md) | fixed | lost service | The last of three processes took writes only after 6.5 s |
 | [long_cold_query](long_cold_query.md) | fixed | lost service | An idle node never answered a query that needed over 12 seconds of reading |
 | [long_prefix](long_prefix.md) | fixed | lost service | A read-only key stopped other tenants' listings and copies with a long prefix |
@@ -405,6 +427,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [phrase_of_stop_words](phrase_of_stop_words.md) | fixed | lost service | A legal phrase of stop words whose letters could be one name made the query panic |
 | [pings_hide_black_hole](pings_hide_black_hole.md) | fixed | lost service | A node that can exchange only small packets with its peers keeps its namespaces |
 | [pins_fill_memory](pins_fill_memory.md) | fixed | lost service | Pinned namespaces kept a node short of memory for good |
+| [prefix_queries_refuse_writes](prefix_queries_refuse_writes.md) | fixed | lost service | Searches by prefix got their key's writes refused |
 | [probe_ignores_memory](probe_ignores_memory.md) | fixed | lost service | A follower's probe downloaded large entries without asking for memory |
 | [pulse_hides_failing_log](pulse_hides_failing_log.md) | fixed | lost service | A node whose small requests to the bucket succeeded never gave way, though its log could not be written |
 | [purge_waits_for_receipts](purge_waits_for_receipts.md) | fixed | lost service | A purge on request took over five minutes whenever a keyed write had returned ids |
@@ -432,6 +455,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
 | [sleeper_loses_its_pulse](sleeper_loses_its_pulse.md) | fixed | lost service | A node that was away for hours never served again if no peer was left |
 | [slow_key_starves_its_tenant](slow_key_starves_its_tenant.md) | fixed | lost service | A key with a low rate stopped its tenant's other keys |
+| [slow_namespace_refuses_other_searches](slow_namespace_refuses_other_searches.md) | fixed | lost service | One stuck namespace got its key's other queries across namespaces refused |
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
 | [small_node_keeps_backlog](small_node_keeps_backlog.md) | fixed | lost service | A node that was too small for a backlog kept its namespace from a larger node |
 | [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |
@@ -441,6 +465,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [stray_head](stray_head.md) | fixed | lost service | A stranger's object among the heads was listed as a damaged namespace |
 | [sweeps_fill_memory](sweeps_fill_memory.md) | fixed | lost service | Sweeps held every key of a folder in memory |
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
+| [throttled_tenant_stalls_others](throttled_tenant_stalls_others.md) | fixed | lost service | One tenant's throttled objects stalled every other tenant's writes |
 | [token_expires_by_time_of_day](token_expires_by_time_of_day.md) | fixed | lost service | A deferred change was refused after four minutes, or if clocks differed |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [trial_dropped_while_failing](trial_dropped_while_failing.md) | fixed | lost service | A node that could not read segments went back to work after 30 s |
@@ -453,12 +478,15 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [abandoned_snapshot_delays_purge](abandoned_snapshot_delays_purge.md) | fixed | broken promise | An abandoned query across namespaces kept deleted rows on a cache disk past their deadline |
+| [across_refuses_both_metrics](across_refuses_both_metrics.md) | fixed | broken promise | Across namespaces, an unrelated vector made either `distance_metric` a 400 |
 | [azure_parts_stay](azure_parts_stay.md) | fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
 | [backlogs_shut_other_keys_out](backlogs_shut_other_keys_out.md) | fixed | broken promise | One key's overfull backlogs shut every other key out of writing |
 | [backup_misses_spare](backup_misses_spare.md) | fixed | broken promise | A backup called a namespace damaged, though a spare key still held its entry |
 | [blocks_and_rows_never_fit](blocks_and_rows_never_fit.md) | fixed | broken promise | A query whose blocks and rows could never fit together got a 429 |
 | [cache_folder_has_other_files](cache_folder_has_other_files.md) | fixed | broken promise | A node wrote two files that the manual did not name |
+| [change_of_model_uses_up_schema](change_of_model_uses_up_schema.md) | fixed | broken promise | The recipe for a change of model could use up all 4,096 attributes |
 | [copy_resets_settings](copy_resets_settings.md) | fixed | broken promise | A copy ended its destination's pinning and its own time to purge |
+| [crop_counts_spellings](crop_counts_spellings.md) | fixed | broken promise | `max_chars` takes the spellings of one word for different matches |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
 | [deposed_claimant_raises_alert](deposed_claimant_raises_alert.md) | fixed | broken promise | A node that is deposed while it opens a namespace can report it as damaged |
@@ -472,6 +500,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [export_forgets_the_metric](export_forgets_the_metric.md) | fixed | broken promise | A namespace with no vector left lost its metric in a move |
 | [export_gives_up](export_gives_up.md) | fixed | broken promise | Some namespaces could not be exported, and some exports could not be imported |
 | [export_misses_a_change](export_misses_a_change.md) | fixed | broken promise | An export that succeeded had rows that no schema line described, if an attribute came and went during one page |
+| [exports_do_not_cross_builds](exports_do_not_cross_builds.md) | fixed | broken promise | An older export of an empty namespace was refused |
 | [failed_export_is_unmarked](failed_export_is_unmarked.md) | fixed | broken promise | An export that never reached a node left a file that an import accepted |
 | [follower_unaware_of_itself](follower_unaware_of_itself.md) | fixed | broken promise | A ready follower does not answer for an absent owner until a query has gone through its node |
 | [forged_abort](forged_abort.md) | fixed | broken promise | A gateway's 200 passed for an aborted upload, whose parts then stayed for ever |
@@ -491,6 +520,7 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [loans_in_a_circle](loans_in_a_circle.md) | fixed | broken promise | Legal holds that were made of each other kept their rows for ever |
 | [long_past_cannot_be_copied](long_past_cannot_be_copied.md) | fixed | broken promise | A past of many small writes could not be copied |
 | [newcomer_waits_for_its_sweep](newcomer_waits_for_its_sweep.md) | fixed | broken promise | A query through a node that had just joined waited for that node's own sweep |
+| [null_vector_across](null_vector_across.md) | fixed | broken promise | Across namespaces, a filter for rows that lack a vector got a 400 |
 | [old_owner_collects_a_restore_point](old_owner_collects_a_restore_point.md) | fixed | broken promise | During an upgrade, `verify` called a sound namespace damaged |
 | [one_key_holds_up_collection](one_key_holds_up_collection.md) | fixed | broken promise | One object that could not be deleted kept other deleted rows in the bucket for good |
 | [options_parsed_inexactly](options_parsed_inexactly.md) | fixed | broken promise | Options and constants with many digits are read slightly wrong |
@@ -516,17 +546,22 @@ There are 521: 19 open, 25 partly fixed, 476 fixed, 1 refuted.
 | [scorecard_not_sent](scorecard_not_sent.md) | fixed | broken promise | The scorecard counted requests that it never sent as queries that had failed |
 | [second_proof](second_proof.md) | fixed | broken promise | A query that was restarted waited for a second proof, and most queries with highlights were restarted |
 | [small_errors](small_errors.md) | fixed | broken promise | Thirteen small errors in the tools, the settings and their documents |
+| [small_owner_collects_nothing](small_owner_collects_nothing.md) | fixed | broken promise | Deleted rows stayed in the bucket if their owner could not hold an earlier owner's last entry |
 | [small_slips_at_the_edges](small_slips_at_the_edges.md) | fixed | broken promise | Headers could pass their limit, a star allowed no gzip, and `freshet key` could panic |
+| [sound_hold_is_called_damaged](sound_hold_is_called_damaged.md) | fixed | broken promise | A sound hold was reported as damaged |
 | [split_import_gives_clashing_types](split_import_gives_clashing_types.md) | fixed | broken promise | One column got different types in the namespaces of one import |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
 | [undelete_doubles_purge_deadline](undelete_doubles_purge_deadline.md) | fixed | broken promise | After an undeletion, a deleted row stayed for a second retention |
 | [undo_misses_spare](undo_misses_spare.md) | fixed | broken promise | `as_of` and `undelete` gave a 500, though a spare key still held the entry |
+| [upgrade_replaces_namespace_for_tools](upgrade_replaces_namespace_for_tools.md) | fixed | broken promise | In a rolling upgrade, the tools said that a namespace had been replaced |
+| [verify_names_a_sound_piece](verify_names_a_sound_piece.md) | fixed | broken promise | `verify --backup` named a sound object in place of the damaged one |
 | [verify_passes_a_lost_past](verify_passes_a_lost_past.md) | fixed | broken promise | `verify` passed a namespace whose kept past was lost |
 | [verify_passes_lost_floor](verify_passes_lost_floor.md) | fixed | broken promise | `freshet verify` said nothing of a lost floor, or of a lost or corrupt object under `names/` |
 | [verify_skips_spares](verify_skips_spares.md) | fixed | broken promise | `freshet verify` does not read what a deleted source keeps for an unfinished copy |
 | [verify_times_out_in_a_gap](verify_times_out_in_a_gap.md) | fixed | broken promise | `verify` took a long run of lost entries for an outage of the bucket |
 | [warm_owner_leaves_lost_key](warm_owner_leaves_lost_key.md) | fixed | broken promise | A follower that became the owner did not put a log entry's lost key back |
+| [whole_time_is_refused_beside_fine_one](whole_time_is_refused_beside_fine_one.md) | fixed | broken promise | A tie of whole milliseconds was refused because another time was finer |
 | [writes_use_up_the_rosters_key](writes_use_up_the_rosters_key.md) | fixed | broken promise | A few writes on each of many nodes used up the reads that a store allows for the roster's key |
 | [zero_vectors_lower_recall](zero_vectors_lower_recall.md) | fixed | broken promise | Recall fell below 0.9 when most of a segment's vectors were zero |
 <!-- end of bugs -->
