@@ -101,7 +101,8 @@ def test_vectors_are_fixed_at_creation_all_required_and_never_patched(plain):
     ]:
         plain.try_write(**body).refused(400, saying=saying)
     plain.try_query(rank_by=["b", "ANN", [1]], top_k=1).refused(400, saying="`b` must have 2 dimensions")
-    plain.try_query(filters=["b", "Eq", None], top_k=1).refused(400, saying="`b`")
+    plain.try_query(filters=["b", "Eq", [3, 4]], top_k=1).refused(400, saying="`b`")
+    assert [plain.ids(filters=["b", test, None]) for test in ["Eq", "NotEq"]] == [[], [1]]
     assert plain.rows() == [row]
 
 

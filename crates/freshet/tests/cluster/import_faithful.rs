@@ -160,7 +160,6 @@ async fn a_column_gets_one_type_in_all_the_namespaces_of_an_import() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug import_misreads")]
 async fn an_emptied_namespace_comes_back_settled() {
     let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
     for write in [json!({"upsert_rows": [{"id": 1}]}), json!({"deletes": [1]})] {
@@ -172,7 +171,7 @@ async fn an_emptied_namespace_comes_back_settled() {
     let add =
         async |name| tool(&cluster, &format!("import {name} {row} --metric cosine_distance")).await;
     add("m").await.failed("HTTP 400");
-    assert!(!add("copy").await.succeeded, "known bug import_misreads");
+    add("copy").await.failed("HTTP 400");
 }
 
 #[tokio::test]
