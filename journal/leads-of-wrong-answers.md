@@ -19,3 +19,5 @@ Testers left these without a script. *Read* means that the code was read, and no
 | The CSV cell `{t,f}` becomes `[]string` | No value is changed. `--schema` gives another type |
 | Scores of integers from 2^53 up, and `legal` sentences, against an exact model | Not tried |
 | A follower in doubt searches all of a spread namespace. A part's snapshot expires. A warm search is cut off at 12 s | Not followed: they cost time or a 503, and no wrong row |
+| DuckDB's CSV list of strings becomes floats | [Fixed](bugs/csv_list_of_codes_becomes_floats.md) |
+| DuckDB's Parquet v2 with a `uint32` of 2^32 - 1 is refused | It is, with status 1. pyarrow cannot read that file either |

@@ -1,10 +1,9 @@
 # An import misread durations, pandas' default JSON and an emptied namespace
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** a tester of known issues
 - **Test:** `crates/freshet/tests/cluster/import_faithful.rs`: `mixed_units_a_table_as_one_object_and_a_late_embedding_are_refused`, `a_duration_is_not_added_to_numbers_of_an_unknown_unit`, `an_emptied_namespace_comes_back_settled`
-- **Left:** an emptied namespace comes back unsettled
 
 ## How it showed
 
@@ -22,3 +21,5 @@ The import reads the units, and refuses files that differ in them. It refuses a 
 with the same keys.
 
 It also refuses a duration for an attribute that the namespace has already, unless `--schema` names it.
+
+The export of an emptied namespace ends by declaring its id as `settled`, which nodes of earlier releases refuse.

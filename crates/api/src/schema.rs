@@ -51,6 +51,7 @@ struct AttributeSchema<'a> {
     embed: Option<&'a RawValue>,
     sparse_knn: Option<&'a RawValue>,
     drop: Option<bool>,
+    settled: Option<bool>,
 }
 
 /// The form that metadata shows, so that a schema can be read from one namespace and given to
@@ -116,6 +117,7 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
         regex,
         fuzzy,
         drop: false,
+        settles: entry.settled == Some(true),
     })
 }
 
@@ -124,7 +126,9 @@ impl AttributeSchema<'_> {
         let Self { type_name, filterable, nullable, regex, glob, fuzzy, .. } = self;
         let Self { ann, full_text_search, embed, sparse_knn, .. } = self;
         type_name.is_some()
-            || [filterable, nullable, regex, glob, fuzzy].iter().any(|it| it.is_some())
+            || [filterable, nullable, regex, glob, fuzzy, &self.settled]
+                .iter()
+                .any(|it| it.is_some())
             || [ann, full_text_search, embed, sparse_knn].iter().any(|it| it.is_some())
     }
 

@@ -96,6 +96,7 @@ fn declaration() -> Value {
         ("glob", boolean(), "Enables `Glob` and `IGlob` even if it is not filterable, and likewise."),
         ("regex", boolean(), "Enables `Regex`, and likewise."),
         ("fuzzy", boolean(), "Enables `Fuzzy`, and likewise."),
+        ("settled", boolean(), "For `id`: fixes the schema as a first upsert would."),
         ("drop", boolean(), "True, and alone: removes the attribute and its values."),
     ])
 }

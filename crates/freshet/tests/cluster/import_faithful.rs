@@ -229,3 +229,26 @@ async fn an_older_export_of_no_rows_is_imported() {
     tool(&cluster, &format!("import m {file}")).await.ok();
     assert_eq!(cluster.client(0).metadata("m").await.unwrap().status, 200);
 }
+
+#[tokio::test]
+async fn new_namespaces_get_the_id_and_the_vector_of_the_existing_ones() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let row = |to| json!({"id": "abcdef00-0000-0000-0000-00000000000a", "vector": [0.5], "to": to});
+    let schema = json!({"id": "uuid", "vector": {"type": "[1]f16", "ann": true}});
+    let write =
+        json!({"upsert_rows": [row("a")], "schema": schema, "distance_metric": "cosine_distance"});
+    Table::new("ma", 0).write(&cluster.client(0), &write).await;
+    let file = save(&folder, "m.json", json!([row("a"), row("b")]).to_string());
+    tool(&cluster, &format!("import m {file} --namespace-column to --metric cosine_distance"))
+        .await
+        .ok();
+    assert_eq!(exported(&cluster, "mb").await.0, exported(&cluster, "ma").await.0);
+}
+
+#[tokio::test]
+async fn a_list_of_codes_without_quotes_is_not_taken_for_floats() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let file = |list| save(&folder, "m.csv", format!("id,sections\n1,\"{list}\"\n"));
+    tool(&cluster, &format!("import m {}", file("[1.10, 3.2]"))).await.failed("as it is written");
+    tool(&cluster, &format!("import m {}", file("[1.0, 10, 1e-10]"))).await.ok();
+}

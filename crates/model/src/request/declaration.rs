@@ -36,6 +36,8 @@ pub struct Declaration {
     pub fuzzy: Option<bool>,
     /// Whether to drop the attribute. Nothing else is then set.
     pub drop: bool,
+    /// For the id: whether to [settle](crate::Schema::settle) the schema, as a first upsert would.
+    pub settles: bool,
 }
 
 /// A type as the API spells it.
@@ -122,6 +124,7 @@ impl Declaration {
                 refuse!("`nullable` is only for vectors, but `{name}` is not one")
             }
             "id" => self.check_id(),
+            _ if self.settles => refuse!("`settled` is only for `id`, not for `{name}`"),
             _ if self.is_vector() => self.check_vector(),
             _ => Ok(()),
         }

@@ -43,7 +43,7 @@ impl Operations {
         for declaration in self.declarations() {
             self.declare(&mut schema, declaration)?;
         }
-        if schema.unsettled && self.has_upserts() {
+        if schema.unsettled && (self.has_upserts() || self.declarations().any(|it| it.settles)) {
             Arc::make_mut(&mut schema).settle()?;
         }
         Ok(schema)

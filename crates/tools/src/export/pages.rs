@@ -81,14 +81,18 @@ impl Export {
     /// Writes the schema, unless the last such line still holds.
     pub fn begin(&mut self, metadata: &Value, output: &mut impl Write) -> Result<()> {
         self.schemas.update(&metadata["schema"], output)?;
-        self.end_if_whole(output)
+        self.end_if_whole(metadata, output)
     }
 
     /// The last line is a schema line, which readers of the rows pass over anyway.
-    fn end_if_whole(&self, output: &mut impl Write) -> Result<()> {
+    fn end_if_whole(&self, metadata: &Value, output: &mut impl Write) -> Result<()> {
         if self.is_whole {
-            let line =
-                json!({SCHEMA_KEY: self.schemas.latest, EXPORT_KEY: ExportMark::Rows(self.rows)});
+            let mut schema = self.schemas.latest.clone();
+            // No row of the import would do that.
+            if self.rows == 0 && metadata["awaits_first_upsert"] != true {
+                schema["id"]["settled"] = true.into();
+            }
+            let line = json!({SCHEMA_KEY: schema, EXPORT_KEY: ExportMark::Rows(self.rows)});
             writeln!(output, "{line}")?;
         }
         Ok(())
@@ -135,7 +139,7 @@ impl Export {
             write_rows(&rows, packs_here.then_some(&self.schemas.latest), output)?;
             self.rows += rows.len() as u64;
             self.is_whole = rows.len() < self.page_rows;
-            self.end_if_whole(output)?;
+            self.end_if_whole(&latest, output)?;
             if let Some(last) = rows.last() {
                 self.last_id =
                     Some(serde_json::to_value(last.get("id").context("a row has no id")?)?);

@@ -64,6 +64,17 @@ pub(super) fn is_spelt_as_a_float(cell: &str) -> bool {
     cell.parse::<f64>().is_ok_and(|number| number.to_string() == digits)
 }
 
+/// DuckDB writes a list of such codes without quotes: `[1.10, 3.20]`. Floats lose their last zeros.
+pub(super) fn may_list_codes(cell: &str) -> bool {
+    let mut words = cell.split([',', '[', ']']).map(str::trim);
+    words.any(|word| {
+        word.ends_with('0')
+            && word.contains('.')
+            && !word.ends_with(".0")
+            && !word.contains(['e', 'E', ' '])
+    })
+}
+
 pub(super) fn may_mean_missing(cell: &str) -> bool {
     MISSING.iter().any(|word| cell.trim().eq_ignore_ascii_case(word))
 }

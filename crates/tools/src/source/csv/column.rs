@@ -5,7 +5,9 @@
 
 use anyhow::{Result, bail};
 
-use super::cell::{is_spelt_as_a_float, may_mean_missing, resembles_a_value, type_of, widen};
+use super::cell::{
+    is_spelt_as_a_float, may_list_codes, may_mean_missing, resembles_a_value, type_of, widen,
+};
 use super::list::in_braces;
 
 /// How much of a cell a message quotes.
@@ -62,7 +64,7 @@ impl Column {
         let elements = (found == "[]float").then(|| in_braces(cell)).flatten().unwrap_or_default();
         let mut numbers =
             elements.iter().filter_map(|it| it.as_str()).chain((found == "float").then_some(cell));
-        if !numbers.all(is_spelt_as_a_float) {
+        if !numbers.all(is_spelt_as_a_float) || found == "[]float" && may_list_codes(cell) {
             self.respelt.get_or_insert_with(&cite);
         }
         if found.starts_with("[]") && found != "[]" && !self.has_plain_list {
