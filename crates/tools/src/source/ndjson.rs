@@ -66,7 +66,10 @@ fn checking_exports(
                         "the file lacks its first line, or has other than the {exported} rows that were \
                          exported: if that is meant, remove `{EXPORT_KEY}` from its first and last lines"
                     );
-                    continue;
+                    // It only repeats the schema, unless it settles a namespace without rows.
+                    if exported > 0 {
+                        continue;
+                    }
                 }
                 None => rows = rows.map(|it| it + u64::from(!record.contains_key(SCHEMA_KEY))),
             }
