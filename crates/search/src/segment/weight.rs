@@ -8,18 +8,11 @@ use freshet_model::Schema;
 
 use super::LiveSegment;
 use super::build::survey;
+use crate::Round;
 use crate::row::StoredRow;
-use crate::{Hidden, Round};
 
 /// One step reads rows from about this many bytes of blocks.
 const STEP_BYTES: u64 = 8 << 20;
-
-/// The hidden rows of a segment that have been weighed, and their logical bytes.
-#[derive(Clone, Default)]
-pub(super) struct Weighed {
-    rows: Hidden,
-    bytes: u64,
-}
 
 impl LiveSegment {
     /// Exact once every hidden row has been weighed.
@@ -27,6 +20,11 @@ impl LiveSegment {
         let (segment, weighed) = (&self.segment, self.segment.weighed.lock());
         let bytes = segment.logical_bytes().saturating_sub(weighed.bytes);
         crate::prorate(bytes, self.live_rows(), segment.rows() - weighed.rows.count())
+    }
+
+    /// What its live rows have if the hidden ones that have not been weighed are empty.
+    pub fn most_logical_bytes(&self) -> u64 {
+        self.segment.logical_bytes().saturating_sub(self.segment.weighed.lock().bytes)
     }
 
     /// Weighs some more hidden rows. False if none was left.
