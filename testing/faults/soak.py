@@ -9,6 +9,7 @@ everything is deleted, and must leave the bucket. The folder keeps the logs, and
 """
 
 import argparse
+import contextlib
 import http.client
 import json
 import os
@@ -68,6 +69,11 @@ class Cluster:
         for reservation in self.reservations.values():
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             reservation.bind(("127.0.0.1", 0))
+        # `freshet dev` takes its former port back unless the UDP port of that number is bound, by us or by another.
+        self.marks = {name: socket.socket(type=socket.SOCK_DGRAM) for name in self.reservations}
+        for name, mark in self.marks.items():
+            with contextlib.suppress(OSError):
+                mark.bind(self.reservations[name].getsockname())
 
     def address(self, name: str) -> str:
         return f"127.0.0.1:{self.reservations[name].getsockname()[1]}"
