@@ -16,7 +16,7 @@ The reply to an update describes the namespace. With no description to give, the
 
 ## Fix
 
-A damaged namespace's owner gives a 500, which says that the update has taken effect and names the damage. If the namespace is gone and no description was kept, the resend gets at once the 503 that tells a client not to try again.
+A damaged namespace's owner answers at once, [now with a 200](lifted_hold_gets_500.md). If the namespace is gone and no description was kept, the resend gets at once the 503 that tells a client not to try again.
 The test failed without the fix and passes with it. Both cases that first showed it are now answered at once.
 
 ## Cost

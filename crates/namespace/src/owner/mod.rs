@@ -47,7 +47,7 @@ use freshet_storage::retention::purging::AT_ONCE;
 use serde::de::DeserializeOwned;
 
 use crate::call::Call;
-use crate::failure::Failure;
+use crate::failure::{Failure, unsettled};
 use crate::feed::{Applied, Confirmation, News, Pull};
 use crate::owner::collect::Collector;
 use crate::owner::copy::borrowing::Borrower;
@@ -203,19 +203,28 @@ impl Owner {
         if update.retention.is_some() {
             retention::check_undo_is_on(&self.tenure.context, "`retention_seconds`")?;
         }
-        let describe_after = |MetadataUpdate { pinned_replicas, read_only, retention }| {
-            let mut metadata = self.replica.summary_after_update()?.metadata;
+        let describe_after = |MetadataUpdate { pinned_replicas, read_only, retention }| async move {
+            let mut metadata = self.metadata_for_update(call).await?;
             let replicas = pinned_replicas.map_or(self.tenure.pinned_replicas(), usize::from);
             metadata.pinning = (replicas > 0).then_some(Pinning { replicas, status });
             metadata.properties.read_only = read_only.unwrap_or(metadata.properties.read_only);
             metadata.properties.retention = retention.unwrap_or(metadata.properties.retention);
             Ok::<_, Error>(metadata)
         };
-        let describe = || describe_after(update).ok();
+        let describe = async { describe_after(update).await.ok() };
         let outcome = self.writer.update_metadata(call, identity, update, describe).await?;
-        Ok(self
-            .reply_to_update(call, &outcome, || describe_after(MetadataUpdate::default()))
-            .await?)
+        Ok(self.reply_to_update(call, &outcome, describe_after(MetadataUpdate::default())).await?)
+    }
+
+    /// A hold can be lifted though its documents cannot be read. The head then describes them.
+    async fn metadata_for_update(&self, call: &Call) -> Result<Metadata, Error> {
+        match self.replica.summary_after_update() {
+            Err(damage @ Error::Damaged(_)) => {
+                let saved = self.tenure.context.host.until(call.deadline, self.tenure.head.lock());
+                saved.await.map_err(|_| unsettled())?.head.metadata().ok_or(damage)
+            }
+            summary => Ok(summary?.metadata),
+        }
     }
 
     /// The reply to an update of the schema, which this owner has just answered with `outcome`.
@@ -224,7 +233,7 @@ impl Owner {
         call: &Call,
         outcome: &WriteOutcome,
     ) -> Result<Arc<Schema>, Error> {
-        let present = || Ok(self.replica.summary_after_update()?.metadata.schema);
+        let present = async { Ok(self.replica.summary_after_update()?.metadata.schema) };
         self.reply_to_update(call, outcome, present).await
     }
 
@@ -233,12 +242,12 @@ impl Owner {
         &self,
         call: &Call,
         outcome: &WriteOutcome,
-        present: impl FnOnce() -> Result<T, Error>,
+        present: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         if let Some(description) = described(outcome) {
             return Ok(description);
         }
-        let description = present()?;
+        let description = present.await?;
         self.tenure.await_floor_after_change(call.deadline).await?;
         Ok(description)
     }

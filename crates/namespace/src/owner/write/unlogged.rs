@@ -157,7 +157,7 @@ impl Writer {
         call: &Call,
         identity: Identity,
         update: MetadataUpdate,
-        describe: impl FnOnce() -> Option<Metadata>,
+        describe: impl Future<Output = Option<Metadata>>,
     ) -> Result<WriteOutcome, Failure> {
         let allowed = |state: &State| {
             // Otherwise a read-only namespace that is damaged could never be deleted.
@@ -170,7 +170,7 @@ impl Writer {
                 || update.retention.is_some_and(|it| it != state.properties.retention)
                 || update.pinned_replicas.is_some_and(|it| usize::from(it) != pinned))
         };
-        let describe = async { Ok(describe().as_ref().map(descriptions::encode)) };
+        let describe = async { Ok(describe.await.as_ref().map(descriptions::encode)) };
         let mut salvage = Salvage::default();
         if update.read_only == Some(false) {
             let (lost, unloaded) = self.survey_receipts(call, !identity.may_fall_in_gap()).await?;
