@@ -130,6 +130,30 @@ async fn every_object_with_rows_is_under_the_key_through_indexing_copies_holds_a
     }
 }
 
+/// One id is too small for `assert_under` to tell its receipt by its size.
+#[tokio::test]
+async fn a_receipt_that_lists_one_id_is_under_the_key() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    let write = json!({"upsert_rows": [{"id": "Zq7-marked"}], "return_affected_ids": true, "encryption": under("key")});
+    // The answer to a random key would be encrypted, and could not be found.
+    let keyed = cluster.client(0).with_header("idempotency-key", "1");
+    settled(async || keyed.write("matter", &write).await).await.ok().unwrap();
+    Table::new("matter", 16).until_indexed(&client).await;
+    let path = "/_control/encryption?prefix=freshet/namespaces/matter/receipts/";
+    let keys = cluster.control().get(path).await.unwrap().ok().unwrap();
+    let mut found_under = Vec::new();
+    for (path, key) in keys.as_object().unwrap() {
+        let object = cluster.control().get(&format!("/_control/objects/{path}")).await.unwrap();
+        found_under
+            .extend(String::from_utf8_lossy(&object.body).contains("Zq7-marked").then_some(key));
+    }
+    assert!(
+        !found_under.is_empty() && found_under.iter().all(|it| *it == "key"),
+        "{found_under:?} {keys}"
+    );
+}
+
 #[tokio::test]
 async fn a_revoked_key_gives_its_own_error_empties_every_cache_and_harms_nothing_else() {
     let cluster = start(2).await;
@@ -226,12 +250,11 @@ async fn a_hold_under_a_revoked_key_can_be_lifted_but_not_by_a_duplicate() {
     let set_hold = async |read_only: bool, idempotency_key: &str| {
         let client = cluster.client(0).with_header("idempotency-key", idempotency_key);
         let body = json!({"read_only": read_only}).to_string();
-        // While the key is revoked, a lift is answered with a 500.
-        until_true("the update is answered", async || {
-            let reply = client.send("PATCH", "/v1/namespaces/held/metadata", body.clone()).await;
-            reply.is_ok_and(|it| it.status != 503)
-        })
-        .await;
+        let patch =
+            async || client.send("PATCH", "/v1/namespaces/held/metadata", body.clone()).await;
+        let described = settled(patch).await.ok().unwrap();
+        assert_eq!(described["read_only"] == true, read_only);
+        assert_eq!(described["approx_row_count"], 500);
         let listed = settled(async || client.get("/v1/namespaces?include=usage").await).await;
         listed.ok().unwrap()["namespaces"][0]["read_only"] == true
     };

@@ -104,10 +104,9 @@ fn a_damaged_namespace_is_held_too_and_can_be_deleted_once_that_is_lifted() {
                 .for_each(|key| storage.overwrite(&key, None));
             client.fleet.replace_all().await;
             assert_eq!(client.insist(1_003, "held", &Operation::Delete).await.0, Answer::ReadOnly);
-            // The reply would have been its metadata, which cannot be read.
             let (path, lift) =
                 ("/v1/namespaces/held/metadata", serde_json::json!({"read_only": false}));
-            assert_eq!(client.status_of(0, "PATCH", path.into(), lift).await, 500);
+            assert_eq!(client.status_of(0, "PATCH", path.into(), lift).await, 200);
             assert_eq!(client.insist(1_004, "held", &Operation::Delete).await.0, Answer::Yes);
         },
     );

@@ -60,10 +60,15 @@ fn lifting_the_hold_of_a_damaged_namespace_is_answered_at_once_and_says_that_it_
             let (path, lift) = ("/v1/namespaces/tenant/metadata", json!({"read_only": false}));
             let began = rig.world.now();
             let (status, reply) = rig.call("PATCH", path, lift.clone(), key).await;
-            assert!(status == 500 && reply.to_string().contains("has taken effect"), "{reply}");
+            assert!(status == 200 && reply["read_only"] != true, "{reply}");
+            assert!(reply["schema"]["id"].is_object() && reply["approx_row_count"] != 0, "{reply}");
             assert_eq!(rig.delete(NAME).await, 200);
             // The rig makes twenty attempts, half a second apart.
-            assert_ne!(rig.call("PATCH", path, lift, key).await.0, 200);
+            let again = rig.call("PATCH", path, lift, key).await;
+            match key {
+                Some(_) => assert_eq!(again, (200, reply)),
+                None => assert_ne!(again.0, 200),
+            }
             assert!(rig.world.now() < began + ms(20_000), "it took {:?}", rig.world.now() - began);
         });
     }
