@@ -79,10 +79,14 @@ const FLOOR_LAG: Duration = ms(1_500);
 /// In the default plan.
 const INDEXER: usize = 3;
 
-/// Tells `story` under several seeds, and then reads `NAME` from the bucket alone.
-fn tell(adjust: impl Fn(&mut Plan), story: impl AsyncFn(&Client)) {
+fn plant_named_bug() {
     let bug = std::env::var("FRESHET_PLANTED").ok();
     freshet_host::planting::plant(bug.map(|it| freshet_simulation::planted::find(&it).unwrap()));
+}
+
+/// Tells `story` under several seeds, and then reads `NAME` from the bucket alone.
+fn tell(adjust: impl Fn(&mut Plan), story: impl AsyncFn(&Client)) {
+    plant_named_bug();
     for seed in 0..8 {
         let told = world::run(seed, async |world| {
             let mut plan = Plan::default();

@@ -68,3 +68,14 @@ fn a_backup_has_the_entries_behind_a_lost_seal() {
     });
     assert_eq!(bytes(without_seal), bytes(back_up_after(false, |_, _| {})));
 }
+
+/// Without `format-6`, no head records where an epoch ended.
+#[test]
+fn a_backup_goes_on_past_a_seal() {
+    let mut logged = 0;
+    let taken = back_up_after(false, |rig, _| {
+        let (objects, slots) = (rig.objects(), (1..=2).flat_map(|it| (0..4).map(move |n| (it, n))));
+        logged = slots.map(|(epoch, n)| objects[&slot(NAME, epoch, n)].len() as u64).sum();
+    });
+    assert_eq!(taken.catalog.namespaces.into_values().next().unwrap().bytes, logged);
+}

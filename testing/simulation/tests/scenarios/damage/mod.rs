@@ -59,6 +59,7 @@ fn tell_adjusted<T>(
     adjust: impl FnOnce(&mut Plan),
     story: impl AsyncFnOnce(&Rig) -> T,
 ) -> Result<T, String> {
+    plant_named_bug();
     world::run(seed, async |world| {
         for (key, body) in objects {
             world.storage.overwrite_one(key, Some(body.clone()));
