@@ -65,7 +65,6 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         let plan = if is_spread { spread(plan, &world.dice) } else { plan };
         tracing::info!(?plan, "drawn");
         let is_upgraded = seed % UPGRADES_PERIOD == FIRST_UPGRADE;
-        let plan = if is_upgraded { plan.without_undoing() } else { plan };
         if is_upgraded {
             upgrade::found_without_newest_feature(&world, &plan).await;
         }

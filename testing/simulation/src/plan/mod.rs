@@ -168,12 +168,6 @@ impl Plan {
         self
     }
 
-    /// For a run that starts with `format-6` off, and so rightly refuses those clients.
-    pub(crate) fn without_undoing(mut self) -> Self {
-        self.actions.retain(|action| !matches!(action, Action::Rewind | Action::Undelete));
-        self
-    }
-
     pub(crate) fn goes_back(&self) -> bool {
         self.actions.iter().any(|action| matches!(action, Action::Rewind))
     }
