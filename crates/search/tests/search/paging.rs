@@ -82,6 +82,19 @@ fn pages_neither_repeat_nor_skip_a_row() {
     }
 }
 
+/// The index may miss a row that the exact first page had, which shifts the second page by one.
+#[test]
+fn pages_by_offset_keep_their_recall_though_the_rows_are_indexed_between_them() {
+    let tables = [unindexed_table(1), table(1)];
+    let memories = tables.each_ref().map(|table| Arc::new(table.objects.blocks.clone()));
+    for number in 0..300 {
+        let page = |at: usize, start, size| page(&tables[at], &memories[at], number, start, size);
+        let paged = BTreeSet::from_iter([page(0, 0, 1000), page(1, 1000, 1000)].concat());
+        let missed = page(0, 0, 2000).iter().filter(|id| !paged.contains(id)).count();
+        assert!(missed <= 10, "query {number} misses {missed} rows");
+    }
+}
+
 #[test]
 fn the_last_page_is_short_and_those_after_it_are_empty() {
     let table = table(1);
