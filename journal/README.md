@@ -17,6 +17,7 @@ The testers and reviewers that these pages mention were language models.
 - [Bugs that have been reported, and have no file yet](reported-bugs.md)
 - [The cases that first showed the bugs, run together](first-cases.md)
 - [Tests that were changed](changed-tests.md)
+- [Where the documents contradicted each other](contradictions.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
 - [What changed after it](later-changes.md)
 - [What the corrections cost](cost-of-corrections.md)

@@ -75,7 +75,7 @@ node:
 
 indexer:
   replicas: 2
-  # Settings as in `freshet indexer --help`, such as `memory: 8GiB`.
+  # Settings as in `freshet indexer --help`, such as `memory: 8GiB`. That is by default a quarter of the limit below.
   settings: {}
   resources:
     requests: {cpu: "4", memory: 16Gi}

@@ -51,7 +51,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "More than 1% of requests get a 503."
-      # Without a lease each query waits for the bucket. With one, 0.15 suits better.
+      # Without sponsors or a lease each query waits for the bucket. With either, 0.15 suits better.
       - alert: FreshetQueriesSlow
         expr: >-
           histogram_quantile(0.99,

@@ -13,14 +13,16 @@ use serde_json::{Map, Value, json};
 use self::shapes::{integer_up_to, named, one_of, string};
 use crate::list::DEFAULT_PAGE_SIZE;
 
-const FAILURES: [(&str, &str); 11] = [
+const FAILURES: [(&str, &str); 13] = [
     ("400", "The request is not JSON, breaks a rule, or uses a feature that is not built."),
     ("401", "The key is missing or wrong."),
     ("403", "The key does not allow this."),
     ("404", "There is no such namespace."),
+    ("405", "The path does not take this method."),
+    ("408", "The body came too slowly."),
     (
         "409",
-        "A text index that the query needs is still being built, or a name to undelete is in use.",
+        "A text index is still being built, a name to undelete is in use, or a repeat needs a key.",
     ),
     ("413", "The request is too large ever to be accepted."),
     ("422", "The request is JSON of the wrong shape."),
@@ -62,7 +64,7 @@ fn paths() -> Value {
     let change = |id, summary, body, reply| {
         operation(id, summary, body, reply, &["namespace", "Idempotency-Key"])
     };
-    let pin = |id| read(id, "Change a namespace's settings.", Some("MetadataUpdate"), "Metadata");
+    let pin = |id| change(id, "Change a namespace's settings.", Some("MetadataUpdate"), "Metadata");
     let page = ["prefix", "page_size", "limit", "cursor", "include"];
     json!({
         "/v1/namespaces": {
@@ -76,7 +78,7 @@ fn paths() -> Value {
             "post": change("startCopy", "Start a copy in the background.", Some("CopySource"), "Started"),
         },
         "/v1/namespaces/{namespace}/operations/{token}": {
-            "get": operation("pollCopy", "See how such a copy stands.", None, "Operation", &["namespace", "token"]),
+            "get": operation("pollCopy", "See how such a copy stands, or apply a deferred change and get its own reply.", None, "Operation", &["namespace", "token"]),
         },
         "/v1/namespaces/{namespace}/undelete": {
             "post": change("undelete", "Bring a deleted namespace back.", None, "Deleted"),
@@ -98,8 +100,8 @@ fn paths() -> Value {
         },
         "/v1/namespaces/{namespace}/purge": {
             "get": read("purgeStatus", "See how purging stands. For admin keys.", None, "Purge"),
-            "post": read("purge", "Purge deleted rows now. For admin keys.", None, "Purge"),
-            "patch": read("setPurge", "Set how soon to purge. For admin keys.", Some("PurgeSettings"), "Purge"),
+            "post": change("purge", "Purge deleted rows now. For admin keys.", None, "Purge"),
+            "patch": change("setPurge", "Set how soon to purge. For admin keys.", Some("PurgeSettings"), "Purge"),
         },
         "/v1/namespaces/{namespace}/hint_cache_warm": {
             "get": read("warm", "Start filling the cache.", None, "Warming"),
@@ -128,14 +130,14 @@ fn parameters() -> Value {
     page_size["default"] = DEFAULT_PAGE_SIZE.into();
     json!({
         "namespace": parameter("namespace", "path", named("Name"), "The namespace."),
-        "token": parameter("token", "path", string(), "What starting the copy gave."),
+        "token": parameter("token", "path", string(), "What starting the copy gave, or a 202."),
         "prefix": parameter("prefix", "query", string(), "Only names that start with this."),
         "page_size": parameter("page_size", "query", page_size, "At most this many names."),
         "limit": parameter("limit", "query", integer_up_to(MAX_LISTED_NAMES), "In place of `page_size`, for longer pages."),
         "include": parameter("include", "query", one_of(&["usage", "deleted"]), "Sizes, or also deleted namespaces."),
         "cursor": parameter("cursor", "query", string(), "The `next_cursor` of the page before."),
         "Idempotency-Key": parameter(
-            "Idempotency-Key", "header", string(), "A repeat with the same key is not applied again."
+            "Idempotency-Key", "header", string(), "For five minutes, a repeat with the same key is not applied again."
         ),
     })
 }
@@ -151,6 +153,12 @@ fn operation(
     let mut responses = json!({"200": {"description": "Done.", "content": content(reply)}});
     for (status, _) in FAILURES {
         responses[status] = refer("responses", status);
+    }
+    responses["431"] = json!({"description": "There are too many headers, or too long ones."});
+    if parameters.contains(&"Idempotency-Key") {
+        let deferred =
+            "Only under `Prefer: respond-async`. Nothing is applied until `Location` is fetched.";
+        responses["202"] = json!({"description": deferred});
     }
     let parameters: Vec<_> = parameters.iter().map(|name| refer("parameters", name)).collect();
     let mut operation = json!({

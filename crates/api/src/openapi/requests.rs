@@ -90,7 +90,7 @@ fn declaration() -> Value {
     object(&[], [
         ("type", named("Type"), "It can never change."),
         ("filterable", boolean(), "Whether queries may filter and order on the attribute."),
-        ("ann", either(&[boolean(), ann]), "Required for a vector. A namespace may have up to 8."),
+        ("ann", either(&[boolean(), ann]), "Required to declare a vector. A namespace may have up to 8."),
         ("nullable", boolean(), "For a vector: documents may lack it, patches may set it, and it may be added later."),
         ("full_text_search", text_search, "Enables `BM25` and the token filters. For a new attribute, it makes `filterable` default to false."),
         ("glob", boolean(), "Enables `Glob` and `IGlob` even if it is not filterable, and likewise."),
@@ -181,7 +181,7 @@ fn fuzzy() -> Value {
         ("distance", with(unsigned(), "maximum", 2), "The most edits."),
     ]);
     let options = object(&["max_edit_distance"], [
-        ("max_edit_distance", array(distance), "The last that the text's length reaches applies."),
+        ("max_edit_distance", array(distance), "The largest `min_query_chars` reached applies."),
         ("case_sensitive", boolean(), "True by default."),
     ]);
     tuple(&[string(), one_of(&["Fuzzy"]), string(), options])
@@ -250,7 +250,7 @@ fn batch() -> Value {
         ("distance_metric", named("Metric"), "Required on the first write with vectors."),
         ("schema", named("Declarations"), "Types and options that are not to be inferred."),
         ("return_affected_ids", boolean(), "List the ids that were touched."),
-        ("create_namespace", boolean(), "True creates it even with no rows; false never does."),
+        ("create_namespace", boolean(), "True needs an upsert, a schema or a key. False never creates it."),
         ("delete_by_filter_allow_partial", boolean(), "Over the row limit, do a part."),
         ("patch_by_filter_allow_partial", boolean(), "Over the row limit, do a part."),
         ("disable_backpressure", boolean(), "Has no effect: the backlog limit always holds."),

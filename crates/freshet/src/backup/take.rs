@@ -17,7 +17,7 @@ pub struct Arguments {
     /// cluster's, put BACKUP_ before their names, as in BACKUP_AWS_REGION.
     #[arg(long, value_name = "URL")]
     to: String,
-    /// Afterwards, remove the backups that are older than this, such as 30d [default: keep all].
+    /// Afterwards, remove the backups that are older than this, such as 30d, but never the newest [default: keep all].
     #[arg(long, value_name = "TIME", value_parser = units::lease)]
     keep: Option<Duration>,
     #[command(flatten)]

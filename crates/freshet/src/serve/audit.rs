@@ -31,7 +31,8 @@ pub struct AuditArguments {
 enum Level {
     /// Nothing but slow queries.
     None,
-    /// Deletions, purges, copies, changes of holds and retention, and every 401 and 403.
+    /// Deletions, purges, copies, changes of holds, retention and pinning, changes of unknown outcome, and every
+    /// 401 and 403. Beyond 100 a second, requests with no valid key are only counted.
     Deletions,
     /// Every change.
     Changes,
