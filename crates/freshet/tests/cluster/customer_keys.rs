@@ -221,11 +221,17 @@ async fn a_node_that_was_down_serves_nothing_under_a_revoked_key_and_can_erase_i
     revoke(&cluster, &["key"]).await;
     cluster.start_all().await.unwrap();
 
+    let first_attempt = |key| {
+        client
+            .clone()
+            .with_header("idempotency-key", key)
+            .with_header("x-stainless-retry-count", "0")
+    };
     for table in [&mut asked, &mut logged] {
         assert_eq!(status_of_query(&client, &table.name).await, 424);
         table.delete_namespace(&client).await;
         let purge = format!("/v1/namespaces/{}/purge", table.name);
-        settled(async || client.send("POST", &purge, "").await).await.ok().unwrap();
+        settled(async || first_attempt("purge").send("POST", &purge, "").await).await.ok().unwrap();
     }
     for table in [&mut asked, &mut logged] {
         let path = format!("/_control/encryption?prefix=freshet/namespaces/{}/", table.name);
@@ -234,7 +240,7 @@ async fn a_node_that_was_down_serves_nothing_under_a_revoked_key_and_can_erase_i
             keys.as_object().unwrap().values().all(|key| key == "")
         };
         until_true("nothing under the key is left", is_erased).await;
-        table.upsert(&client, 0..20, 2).await;
+        table.upsert(&first_attempt("load"), 0..20, 2).await;
     }
     until_true("the disk is wiped", async || !has_file_of(node.directory(), "idle")).await;
     asked.check(&client).await;
@@ -444,4 +450,16 @@ async fn a_key_that_is_known_to_fail_is_not_tried_again_for_each_request() {
     until_true("it is shut", is_shut).await;
     let first_write = json!({"upsert_rows": [{"id": 1}], "encryption": under("key-1")});
     assert_eq!(client.write("new", &first_write).await.unwrap().status, 424);
+}
+
+#[tokio::test]
+async fn a_branch_cannot_ask_to_leave_its_sources_key() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    create(&client, "cases", "key-1").await;
+    let source = json!({"source_namespace": "cases", "dest_encryption": {"mode": "default"}});
+    let body = json!({"branch_from_namespace": source}).to_string();
+    let send =
+        async || Ok(crate::access::send(&client, "POST", "/v2/namespaces/branch", &body).await);
+    assert_eq!(settled(send).await.status, 400);
 }
