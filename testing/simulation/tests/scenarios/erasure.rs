@@ -109,24 +109,22 @@ fn no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge() {
 #[should_panic(expected = "known bug purge_done_before_late_put")]
 fn no_segment_that_lands_late_brings_a_row_back_into_the_bucket_after_its_purge() {
     tell(
-        |_| {},
+        |plan| plan.indexers = 2,
         async |client| {
-            let storage = &client.fleet.world.storage;
-            succeed(client, 0, upsert(client, 0..5, 0)).await;
-            storage.set_weather(Weather { late_landing: 0.4, ..Weather::fair(20..=40) });
-            for _ in 0..4 {
-                client.try_once(0, NAME, upsert(client, [7, BALLAST_ID], 0), CALM_PATIENCE).await;
+            // Each job whose upload is held up is given to the other indexer in the end.
+            let uploads = client.fleet.world.hold_segments(INDEXER);
+            for change in
+                [upsert(client, [7, BALLAST_ID], 0), upsert(client, [7, BALLAST_ID], 1), remove(7)]
+            {
+                client.perform(NAME, change).await;
+                client.perform(NAME, Operation::Purge).await;
+                await_purge(client, NAME).await;
             }
-            let holding = || with_mark(client, "namespaces/tenant/segments/", b"/0007");
-            client.fleet.world.wait_for(HOUR, || !holding().is_empty()).await.unwrap();
-            storage.set_weather(Weather::fair(20..=40));
-            succeed(client, 0, remove(7)).await;
-            succeed(client, 0, Operation::Purge).await;
-            await_purge(client, NAME).await;
-            for _ in 0..40 {
-                assert_eq!(holding(), [""; 0], "known bug purge_done_before_late_put");
-                sleep(ms(500)).await;
-            }
+            assert_eq!(super::undo::holding_row_7(client), [""; 0]);
+            drop(uploads);
+            sleep(ms(1_000)).await;
+            let holding = super::undo::holding_row_7(client);
+            assert_eq!(holding, [""; 0], "known bug purge_done_before_late_put");
         },
     );
 }
