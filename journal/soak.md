@@ -8,7 +8,7 @@ At the end everything is deleted, and every segment and log entry must leave the
 
 ## Every run
 
-Whoever ran these had written none of the product. Memory is the oldest node's, in MB, in each third.
+Whoever ran the first four had written none of the product. Memory is the oldest node's, in MB, in each third.
 
 | Commit | Minutes | Faults | Requests answered | Memory | Verdict |
 |---|--:|--:|--:|---|---|
@@ -16,8 +16,11 @@ Whoever ran these had written none of the product. Memory is the oldest node's, 
 | `78d26876` | 60 | 204 | 532,581 | 108, 119, 123 | Passed |
 | `8d20faed` | 60 | 198 | 539,656 | 106, 111, 115 | Passed |
 | `3a857c92` | 28 | 97 | 250,342 | 96, 102, 109 | **Failed,** on markers and receipts |
+| `046e20e0` | 60 | 209 | 463,477 | 113, 122, 128 | **Failed,** on the second node's memory: 102, 115, 127 |
 
-**The last run was neither repeated nor judged again.** Its markers went from 1,393 to 2,030, and its objects of receipts from 2,065 to 2,514, while deletions came only 7% faster.
+A developer ran that of `046e20e0`, on a busy machine. Its cause was not traced.
+
+**The run of `3a857c92` was neither repeated nor judged again.** Its markers went from 1,393 to 2,030, and its objects of receipts from 2,065 to 2,514, while deletions came only 7% faster.
 Both were level in its last ten minutes. In the hour of `78d26876`, five-minute medians wandered between 1,355 and 1,993, and between 2,215 and 2,499. So thirds of seven minutes may be too short,
 but only a full hour on that build would show it.
 
