@@ -79,9 +79,12 @@ async fn publish(tenure: &Tenure, collector: &Collector, digests: Digests) -> Re
     // Once the tenure has ended, the head may be a successor's.
     tenure.replica.read(|_| ())?;
     let mut head = Head { digests, ..tenure.revise(&saved) };
-    head.receipts.retain(|info| !tenure.digesting.awaited.borrow().contains(&info.object));
+    // Some may have been stored, and have expired, while the digest was being made.
+    let mut dropped = tenure.digesting.awaited.borrow().clone();
+    dropped.retain(|id| head.undigested_receipts().iter().all(|info| info.object != *id));
+    head.receipts.retain(|info| !dropped.contains(&info.object));
     change_head(tenure, collector, &mut saved, HeadChange::bare(head)).await?;
-    tenure.digesting.awaited.send_replace(Vec::new());
+    tenure.digesting.awaited.send_modify(|it| it.retain(|id| !dropped.contains(id)));
     Ok(())
 }
 

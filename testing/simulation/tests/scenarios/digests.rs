@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use serde_json::json;
 
-use super::resends::{Meanwhile, apply, ids, send};
+use super::resends::{Meanwhile, OTHER, apply, ids, send};
 use super::*;
 
 const HOUR: Duration = ms(3_600_000);
@@ -152,6 +152,31 @@ fn a_resend_is_recognised_two_days_later() {
             shut_down_for(client, 48 * HOUR).await;
             send(client, &write, 1).await;
             assert_eq!(ids(client).await, None, "known bug upload_outlasts_receipts");
+        },
+    );
+}
+
+#[test]
+fn receipts_that_arrive_expired_while_a_digest_is_made_get_into_the_next() {
+    tell(
+        |_| {},
+        async |client| {
+            let (world, write) = (&client.fleet.world, upsert(client, [1], 0));
+            apply(client, &upsert(client, [2], 0), 0).await;
+            let expiry = world.now() + ms(300_000);
+            client.await_index(OTHER).await;
+            let fold = world.hold_log_reads(INDEXER);
+            apply(client, &write, 0).await;
+            let second_expiry = world.now() + ms(300_000);
+            let digest = world.hold_receipt_reads(client.fleet.holders(OTHER)[0]);
+            sleep(expiry - world.now()).await;
+            drop(fold);
+            client.await_index(OTHER).await;
+            sleep(second_expiry.saturating_sub(world.now())).await;
+            drop(digest);
+            sleep(ms(20_000)).await;
+            apply(client, &remove(1), 0).await;
+            assert_eq!(send(client, &write, 1).await, Attempt::Unknown);
         },
     );
 }
