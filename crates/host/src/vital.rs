@@ -3,7 +3,6 @@
 //! Otherwise it would look alive while it never again took a namespace over, or revoked a key. Work for one
 //! request or one namespace is not vital.
 
-use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::OnceLock;
 use std::{io, thread};
@@ -21,7 +20,8 @@ pub fn on_failure(end: impl Fn(&str) + Send + Sync + 'static) {
 
 /// Marks a task as vital, however it is then started. It may be cancelled, but must never return.
 pub fn task<F: Future>(name: &'static str, work: F) -> impl Future<Output = ()> {
-    finite_task(name, work.map(|_| -> Infallible { panic!("an endless loop has returned") }))
+    // A simulated process has no way to end itself.
+    finite_task(name, work.map(|_| assert!(ENDING.get().is_none(), "an endless loop has returned")))
 }
 
 /// The same for one that returns once nothing needs it any more. Only its panic ends the process.
