@@ -13,7 +13,7 @@ The next block's length and checksum happened to pass for two more cells, of whi
 |---|---|
 | A sound hold is logged as damaged | [Fixed](bugs/sound_hold_is_called_damaged.md). |
 | A branch can drop its source's key | [Fixed](bugs/branch_leaves_its_key.md). |
-| `erase --prefix acme-` takes `acme-labs-` | [Fixed](bugs/erase_takes_inner_tenant.md), but not for `backups erase`. |
+| `erase --prefix acme-` takes `acme-labs-` | [Fixed](bugs/erase_takes_inner_tenant.md). |
 | `copy_lost_in_upgrade` | [Fixed](bugs/copy_lost_in_upgrade.md). |
 | `overdue_purge_ends_undelete` | Fixed: `an_overdue_purge_does_not_shorten_the_time_to_undelete`. |
 | `set_period` leaves `is_by_default`, and reaches another life's past | Both are fixed. See `a_retention_of_zero_spares_the_past_of_an_earlier_namespace_of_the_name`. |

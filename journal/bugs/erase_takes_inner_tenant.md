@@ -15,4 +15,8 @@ The command went by names alone.
 
 ## Fix
 
-It asks a node which tenants have had which prefixes, at `/admin/prefixes`. If its own prefix is a tenant's, it spares and names the others' namespaces. `freshet backups erase` still goes by names alone.
+It asks a node which tenants have had which prefixes, at `/admin/prefixes`. If its own prefix is a tenant's, it spares and names the others' namespaces. `freshet backups erase` does the same, by the claims in its archive.
+
+## Cost
+
+One more call for admins, and one listing for each command.

@@ -69,15 +69,18 @@ pub(crate) struct HeadMark {
 pub struct Selection {
     /// These,
     pub names: BTreeSet<Name>,
-    /// and those that start with this.
+    /// and those that start with this,
     pub prefix: Option<String>,
+    /// but with none of these.
+    pub excepted: Vec<String>,
 }
 
 impl Selection {
     /// Whether `name` is among them.
     pub fn includes(&self, name: &Name) -> bool {
+        let has = |prefix: &String| name.as_str().starts_with(prefix);
         match &self.prefix {
-            Some(prefix) if name.as_str().starts_with(prefix) => true,
+            Some(prefix) if has(prefix) && !self.excepted.iter().any(has) => true,
             None if self.names.is_empty() => true,
             _ => self.names.contains(name),
         }

@@ -76,6 +76,12 @@ impl SavedClaims {
         Ok(if is_news { 2 * READ_INTERVAL } else { Duration::ZERO })
     }
 
+    /// Each prefix that a tenant has had to itself, with a number for that tenant.
+    pub async fn exclusive(bucket: &Bucket) -> Result<Vec<(String, u64)>, Error> {
+        let claims = read(bucket).await?.into_iter().filter(|it| it.is_exclusive);
+        Ok(claims.map(|it| (it.prefix, it.tenant.0)).collect())
+    }
+
     async fn refresh(&mut self) -> Result<(), Error> {
         let mut found = read(&self.bucket).await?;
         if !found.is_subset(&self.saved) {
@@ -101,7 +107,7 @@ impl SavedClaims {
     }
 }
 
-pub(crate) async fn read(bucket: &Bucket) -> Result<BTreeSet<Claim>, Error> {
+async fn read(bucket: &Bucket) -> Result<BTreeSet<Claim>, Error> {
     Ok(list_all(bucket, PREFIXES).await?.iter().filter_map(|it| Claim::parse(&it.key)).collect())
 }
 

@@ -13,6 +13,7 @@ use freshet_storage::backup_notes;
 use freshet_storage::errors::unreachable;
 use freshet_storage::list::Wanted;
 
+use crate::claims::SavedClaims;
 use crate::keys::{Access, Grant, may_begin_a_name};
 use crate::reply::Reply;
 
@@ -56,9 +57,8 @@ pub(crate) async fn answer(
 /// Says which tenants have had which prefixes to themselves.
 pub(crate) async fn claims(namespaces: &Namespaces) -> Result<Reply, Error> {
     let context = namespaces.context();
-    let claims = context.cluster.unless_outage(crate::claims::read(&context.bucket)).await??;
-    let claims = claims.into_iter().filter(|it| it.is_exclusive);
-    Ok(Reply::ok(api::render_prefixes(claims.map(|it| (it.prefix, it.tenant.0)))))
+    let claims = context.cluster.unless_outage(SavedClaims::exclusive(&context.bucket)).await??;
+    Ok(Reply::ok(api::render_prefixes(claims.into_iter())))
 }
 
 /// Says where the cluster has been backed up to.

@@ -14,4 +14,5 @@ mod scope;
 mod source;
 pub mod status;
 
+pub use scope::Scope;
 pub use source::Npy;

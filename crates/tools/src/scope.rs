@@ -6,9 +6,11 @@ use serde::Deserialize;
 
 use crate::remote::{NOT_A_NODE, Remote, accepted};
 
+/// A prefix, as a tenant's key would see it.
 pub struct Scope {
-    pub prefix: String,
-    others: Vec<String>,
+    pub(crate) prefix: String,
+    /// The prefixes of other tenants within it.
+    pub others: Vec<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -23,7 +25,7 @@ struct Claim {
 }
 
 impl Scope {
-    pub async fn of(remote: &Remote, prefix: String) -> Result<Self> {
+    pub(crate) async fn of(remote: &Remote, prefix: String) -> Result<Self> {
         let reply = remote.get("/admin/prefixes").await?;
         let Claims { prefixes } = if reply.status == 404 {
             Claims::default()
@@ -31,14 +33,24 @@ impl Scope {
             let body = accepted(reply).context("asking for the tenants' prefixes")?;
             serde_json::from_slice(&body).context(NOT_A_NODE)?
         };
-        let own =
-            Vec::from_iter(prefixes.iter().filter(|it| it.prefix == prefix).map(|it| it.tenant));
+        Ok(Self::new(
+            prefix,
+            &Vec::from_iter(prefixes.into_iter().map(|it| (it.prefix, it.tenant))),
+        ))
+    }
+
+    /// That of `prefix`, given each prefix that a tenant has had to itself.
+    pub fn new(prefix: String, claims: &[(String, u64)]) -> Self {
+        let tenants =
+            |of: &String| Vec::from_iter(claims.iter().filter(|it| it.0 == *of).map(|it| it.1));
+        let own = tenants(&prefix);
         let is_others = |inner: &String| {
-            let is_own = prefixes.iter().any(|it| it.prefix == *inner && own.contains(&it.tenant));
-            !own.is_empty() && inner.starts_with(&prefix) && !is_own
+            !own.is_empty()
+                && inner.starts_with(&prefix)
+                && !tenants(inner).iter().any(|it| own.contains(it))
         };
-        let others = prefixes.iter().map(|it| it.prefix.clone()).filter(is_others).collect();
-        Ok(Self { prefix, others })
+        let others = claims.iter().map(|it| it.0.clone()).filter(is_others).collect();
+        Self { prefix, others }
     }
 
     /// The prefix of another tenant within it that has `name`, if any.

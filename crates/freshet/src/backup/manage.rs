@@ -98,7 +98,16 @@ fn check_matched<'a>(
 async fn erase(location: &str, selection: &Selection, holds_too: bool) -> Result<()> {
     let is_all = selection.names.is_empty() && selection.prefix.is_none();
     ensure!(!is_all, "name the namespaces to erase, or give --prefix");
-    let erasing = freshet_backup::erase(&open_archive(location)?, selection, holds_too).await;
+    let (archive, mut selection) = (open_archive(location)?, selection.clone());
+    if let Some(prefix) = selection.prefix.clone() {
+        let claims = freshet_server::SavedClaims::exclusive(&archive.bucket).await;
+        let claims = claims.with_context(|| format!("reading {location}"))?;
+        selection.excepted = freshet_tools::Scope::new(prefix, &claims).others;
+    }
+    for other in &selection.excepted {
+        writeln!(stdout(), "{other}*: SPARED, since it is another tenant's")?;
+    }
+    let erasing = freshet_backup::erase(&archive, &selection, holds_too).await;
     let Erased { erased, spared, bytes, keeps_versions } =
         erasing.with_context(|| format!("cannot erase from {location}"))?;
     for name in &erased {
@@ -110,7 +119,7 @@ async fn erase(location: &str, selection: &Selection, holds_too: bool) -> Result
     let (count, size) = (erased.len(), HumanBytes(bytes));
     writeln!(stdout(), "Erased {count} namespaces from every backup, which freed {size}.")?;
     ensure!(!keeps_versions, "the store keeps old versions of what was deleted: remove those too");
-    check_matched(selection, erased.iter().chain(&spared))
+    check_matched(&selection, erased.iter().chain(&spared))
 }
 
 /// Prints a line for each of the `names`, or for all. It is an error if any is damaged, or cannot be checked.

@@ -68,7 +68,7 @@ struct Chosen {
 
 impl From<Chosen> for Selection {
     fn from(Chosen { names, prefix }: Chosen) -> Self {
-        Self { names: names.into_iter().collect(), prefix }
+        Self { names: names.into_iter().collect(), prefix, excepted: Vec::new() }
     }
 }
 

@@ -4,7 +4,7 @@ use freshet_local::{Faults, Profile};
 use serde_json::{Value, json};
 
 use crate::access::{Tenants, send};
-use crate::fixture::{Cluster, gauge, until_true};
+use crate::fixture::{Cluster, Folder, gauge, until_true};
 use crate::tool::tool;
 
 const ROWS: &str = r#"{"upsert_rows":[{"id":1,"text":"one"},{"id":2,"text":"two"}]}"#;
@@ -179,4 +179,9 @@ async fn erasing_a_tenant_spares_another_whose_prefix_lies_within_its_own() {
         let ran = tool(cluster, &format!("erase --prefix {prefix} --dry-run")).await.ok();
         assert!(ran.stdout.contains("would erase acme-labs-1"), "{ran:?}");
     }
+    let folder = Folder::new();
+    let archive = folder.0.path().display();
+    tool(cluster, &format!("backup --to {archive}")).await.ok();
+    let ran = tool(cluster, &format!("backups erase --in {archive} --prefix acme-")).await.ok();
+    assert!(ran.stdout.contains("acme-1: erased\nErased 1 "), "{ran:?}");
 }
