@@ -62,6 +62,9 @@ async fn no_row_is_deleted_for_letters_that_may_only_be_neighbours() {
         ("sold to B. C sued", "B.C.", false),
         ("15 U. S. C. 78j", "U.S.", false),
         ("15 U. S. C. 78j", "S.C.", false),
+        ("sold to B. C's lawyer", "BC's", false),
+        ("sold to Ｂ． Ｃ sued", "B.C.", false),
+        ("sold to B.\n\nC. Damages", "B.C.", false),
         ("plan B I think", "BI", false),
         ("15 U. S. C. 78j", "USC", true),
         ("U. S. v. Nixon", "U.S.", true),
@@ -75,4 +78,30 @@ async fn no_row_is_deleted_for_letters_that_may_only_be_neighbours() {
         assert_eq!(reply.status, if is_sure { 200 } else { 400 }, "{words} in {text}");
         assert!(!is_sure || reply.ok().unwrap()["rows_deleted"] == 1);
     }
+}
+
+#[tokio::test]
+async fn filters_that_match_only_in_several_sentences_are_highlighted() {
+    let word = |it| json!(["text", "ContainsAllTokens", it]);
+    let near = json!(["text", "ContainsNear", ["rent", "notice"], {"same": "paragraph"}]);
+    for rank_by in [near, json!(["And", [word("rent"), word("notice")]])] {
+        assert_eq!(
+            fragments("Rent is due. So. Notice was given.", rank_by, json!({})).await.len(),
+            2
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_sure_name_in_another_sentence_removes_no_doubt() {
+    let (cluster, table) = (Cluster::start(1, &[]).await, Table::new("m", 0));
+    let schema = json!({"text": {"type": "string", "full_text_search": {"tokenizer": "legal"}}});
+    let rows =
+        json!([{"id": 1, "text": "It was sold to B. C sued him later. Courts of BC agreed."}]);
+    table.write(&cluster.client(0), &json!({"upsert_rows": rows, "schema": schema})).await;
+    let delete = json!({"delete_by_filter": ["text", "ContainsNear", ["B.C.", "sued"], {"same": "sentence"}]});
+    assert_eq!(cluster.client(0).write("m", &delete).await.unwrap().status, 400);
+    table.until_indexed(&cluster.client(0)).await;
+    let delete = json!({"delete_by_filter": ["text", "ContainsTokenSequence", "B.C. sued"]});
+    assert_eq!(cluster.client(0).write("m", &delete).await.unwrap().status, 400);
 }

@@ -56,7 +56,7 @@ impl Model<'_> {
         match &test.rule {
             TokenRule::Any => found.any(|found| found),
             TokenRule::All => found.all(|found| found),
-            TokenRule::Each(_) => unreachable!("plain words have one reading"),
+            TokenRule::Each(_) | TokenRule::Joined => unreachable!("plain words have one reading"),
             TokenRule::Near(near) => elements.iter().any(|words| place(test, near, words, &[])),
         }
     }
