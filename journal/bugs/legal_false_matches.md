@@ -17,4 +17,4 @@ The tokenizer indexes every reading, so that a search misses none. A write took 
 
 A write is refused if its effect on a row depends on joining up to four spaced letters, unless they are a whole name with all its periods. So `sold to B. C. Smith sued` still counts: those very characters are also the name. Searches are as before.
 
-Under `legal`, a write's filter with a word of two to four letters now reads the rows that it matches.
+Under `legal`, a write's filter with a word of two to four letters now reads the rows that have it as spaced letters.

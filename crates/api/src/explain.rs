@@ -134,7 +134,7 @@ fn describe(test: &Filter) -> String {
                 ValueTest::Pattern(_) => "matches a pattern",
                 ValueTest::Fuzzy(_) => "nearly holds a text",
                 ValueTest::Phrases(_) => "has a word in the place of each dropped one",
-                ValueTest::Unmistakable(_) => "has those beyond doubt",
+                ValueTest::Unmistakable(..) => "has those beyond doubt",
                 ValueTest::InFragment(..) => "has those in one sentence or paragraph",
             };
             format!("{what}, reading each row that the other tests leave")
@@ -149,6 +149,7 @@ fn describe_tokens(TokenTest { terms, prefixes, rule, .. }: &TokenTest) -> Strin
     let describe = |phrase| describe_phrase(phrase, &tokens);
     match rule {
         TokenRule::Any => format!("any of {tokens:?}"),
+        TokenRule::Joined => format!("any of {tokens:?}, as joined words"),
         TokenRule::All => format!("all of {tokens:?}"),
         TokenRule::Each(all) => {
             format!("all of {:?}", Vec::from_iter(all.iter().map(|it| describe(&it.whole))))

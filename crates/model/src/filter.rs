@@ -55,8 +55,8 @@ pub enum ValueTest {
     InFragment(Fragmenting, Arc<TokenTest>),
     /// The tokens pass a test whose phrases start or end with dropped words.
     Phrases(TokenTest),
-    /// The tokens pass without joining letters that may only happen to be neighbours.
-    Unmistakable(Arc<TokenTest>),
+    /// The tokens, or those of one fragment, pass without joining letters that may only happen to be neighbours.
+    Unmistakable(Option<Fragmenting>, Arc<TokenTest>),
 }
 
 impl ValueTest {
@@ -82,19 +82,24 @@ impl ValueTest {
             Self::Pattern(pattern) => texts.any(|text| pattern.matches(text)),
             Self::Fuzzy(fuzzy) => texts.any(|text| fuzzy.matches(text)),
             Self::Phrases(test) => test.matches(texts),
-            Self::Unmistakable(test) => test.surely_matches(texts),
-            Self::InFragment(fragmenting, test) => texts.any(|text| {
-                let mut memory = Scratch::default();
-                let mut fragments =
-                    fragmenting.divide(text, &test.analysis, &mut memory).into_iter();
-                fragments.any(|bytes| test.matches([&text[bytes]]))
-            }),
+            Self::Unmistakable(None, test) => test.surely_matches(texts),
+            Self::InFragment(fragmenting, test) | Self::Unmistakable(Some(fragmenting), test) => {
+                texts.any(|text| {
+                    let mut memory = Scratch::default();
+                    let fragments = fragmenting.divide(text, &test.analysis, &mut memory);
+                    fragments.into_iter().any(|bytes| match self {
+                        Self::InFragment(..) => test.matches([&text[bytes]]),
+                        _ => test.surely_matches([&text[bytes]]),
+                    })
+                })
+            }
         }
     }
 
-    fn locate(&self, text: &str) -> Vec<Range<usize>> {
+    /// The bytes of `text` that it matches, if its matches have a place.
+    pub fn locate(&self, text: &str) -> Vec<Range<usize>> {
         match self {
-            Self::Equals(_) | Self::Pattern(_) | Self::Unmistakable(_) => Vec::new(),
+            Self::Equals(_) | Self::Pattern(_) | Self::Unmistakable(..) => Vec::new(),
             Self::Fuzzy(fuzzy) => fuzzy.locate(text),
             Self::Phrases(test) => test.locate(text),
             Self::InFragment(fragmenting, test) => {

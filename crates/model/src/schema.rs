@@ -374,10 +374,17 @@ impl Schema {
     pub fn drop_vector(&mut self, id: VectorId) {
         let vector = &mut self.vectors[usize::from(id.0)];
         (vector.recall_target, vector.dropped) = (None, true);
+        // Earlier releases count on no request naming a dropped vector.
+        vector.name.insert(0, HIDDEN);
         if let Some(presence) = vector.presence {
             self.drop_attribute(presence);
         }
         self.vectors.retain(|vector| !(vector.dropped && self.unsettled));
+    }
+
+    /// How many vectors of that name have been dropped.
+    pub(crate) fn times_dropped(&self, name: &str) -> usize {
+        self.vectors.iter().filter(|it| it.name.strip_prefix(HIDDEN) == Some(name)).count()
     }
 
     /// Whether the attribute has been dropped.

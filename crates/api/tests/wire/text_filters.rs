@@ -439,3 +439,37 @@ fn a_query_cannot_be_filtered_by_a_word_that_is_too_long_to_index() {
     ));
     assert_refusals(table, |test| bind(&namespace, &format!(r#"["text", {test}]"#)));
 }
+
+#[test]
+fn a_delete_by_a_short_word_reads_only_the_rows_that_have_it_as_spaced_letters() {
+    /// Whether `row` could pass, by what an index knows of it.
+    fn may_pass(filter: &Filter, row: &Document, unread: bool) -> bool {
+        match filter {
+            Filter::And(parts) => parts.iter().all(|it| may_pass(it, row, unread)),
+            Filter::Or(parts) => parts.iter().any(|it| may_pass(it, row, unread)),
+            Filter::Not(inner) => !may_pass(inner, row, !unread),
+            Filter::Value(..) => unread,
+            _ => filter.matches(row),
+        }
+    }
+    let namespace = Namespace::with(
+        r#"{"schema": {"t": {"type": "string", "full_text_search": {"tokenizer": "legal"}}},
+            "upsert_rows": [{"id": 1, "t": "Acme of the U. S."}, {"id": 2, "t": "A C M E"}]}"#,
+    );
+    let batch = namespace.bind(r#"{"delete_by_filter": ["t", "ContainsAllTokens", "Acme"]}"#);
+    let doubtful = batch.unwrap().unwrap().delete_by_filter.unwrap().undecidable.unwrap();
+    assert_eq!(
+        [0, 1].map(|row| may_pass(&doubtful, &namespace.documents[row], true)),
+        [false, true]
+    );
+}
+
+/// Earlier releases look for a patch's attributes among dropped vectors too.
+#[test]
+fn no_attribute_can_have_the_stored_name_of_a_dropped_vector() {
+    let mut namespace = Namespace::with(
+        r#"{"upsert_rows": [{"id": 1, "vector": [1]}], "distance_metric": "cosine_distance"}"#,
+    );
+    namespace.write(r#"{"schema": {"vector": {"drop": true}}}"#);
+    assert_eq!(namespace.schema().vectors[0].name, "$vector");
+}

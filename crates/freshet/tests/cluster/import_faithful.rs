@@ -252,3 +252,13 @@ async fn a_list_of_codes_without_quotes_is_not_taken_for_floats() {
     tool(&cluster, &format!("import m {}", file("[1.10, 3.2]"))).await.failed("as it is written");
     tool(&cluster, &format!("import m {}", file("[1.0, 10, 1e-10]"))).await.ok();
 }
+
+#[tokio::test]
+async fn a_split_import_mixes_no_units_either() {
+    let cluster = Cluster::start(1, &[]).await;
+    let import = async |unit| {
+        tool(&cluster, &format!("import m {} --namespace-column id", parquet(unit))).await
+    };
+    import("seconds").await.ok();
+    import("milliseconds").await.failed("unknown unit");
+}

@@ -60,7 +60,7 @@ impl Operations {
             if name == VECTOR && column.values().next().is_some() {
                 return Err(late_vector(name));
             }
-            if times_dropped(&schema, name) > 0 && column.values().next().is_some() {
+            if schema.times_dropped(name) > 0 && column.values().next().is_some() {
                 refuse!("the vector `{name}` was dropped: leave it out, or declare it in `schema`");
             }
             if let Some(value_type) = self.infer(name) {
@@ -149,7 +149,7 @@ impl Operations {
         if schema.vectors.len() == MAX_VECTORS_EVER {
             refuse!("cannot add `{name}`: with dropped ones, there are {MAX_VECTORS_EVER} vectors");
         }
-        if times_dropped(schema, name) >= MAX_VECTORS_OF_ONE_NAME {
+        if schema.times_dropped(name) >= MAX_VECTORS_OF_ONE_NAME {
             refuse!("cannot add `{name}`: it was dropped {MAX_VECTORS_OF_ONE_NAME} times");
         }
         if schema.live_vectors().count() == MAX_VECTORS {
@@ -285,10 +285,6 @@ fn drop_attribute(schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {
         Arc::make_mut(schema).drop_vector(id);
     }
     Ok(())
-}
-
-fn times_dropped(schema: &Schema, vector: &str) -> usize {
-    schema.vectors.iter().filter(|it| it.dropped && it.name == vector).count()
 }
 
 fn late_vector(name: &str) -> Error {

@@ -8,7 +8,7 @@ use super::limits::{
     MAX_QUERY_TEXT_CHARS,
 };
 use super::{Literal, excerpt};
-use crate::text::{Analysis, Ends, Fragmenting, QueryText, TextOptions, TokenTest};
+use crate::text::{Analysis, Ends, Fragmenting, QueryText, TextOptions, TokenRule, TokenTest};
 use crate::{AttributeId, Bm25, Error, Field, Filter, Score, ValueTest, refuse};
 
 /// The operand of a keyword query or a token filter.
@@ -167,8 +167,13 @@ impl<'a> TextField<'a> {
 
     /// The rows that pass `exact`, which are among those that the index finds for `weaker`.
     fn narrowed(&self, weaker: TokenTest, exact: ValueTest) -> Result<Filter, Error> {
+        let sure = match &exact {
+            ValueTest::InFragment(fragmenting, test) => self.beyond_doubt(Some(*fragmenting), test),
+            ValueTest::Phrases(test) => self.beyond_doubt(None, test),
+            _ => None,
+        };
         let exact = Filter::Value(Field::Attribute(self.attribute), Arc::new(exact));
-        Ok(Filter::And(vec![self.filter(weaker)?, exact]))
+        Ok(Filter::And([self.by_index(weaker)?, exact].into_iter().chain(sure).collect()))
     }
 
     fn analyse_operands(&self, operands: &[Vec<NearPhrase>]) -> Result<Vec<Vec<QueryText>>, Error> {
@@ -239,20 +244,35 @@ impl<'a> TextField<'a> {
         Ok(())
     }
 
-    /// A test that has nothing to look for matches nothing.
     fn filter(&self, test: TokenTest) -> Result<Filter, Error> {
+        let (sure, tokens) = (self.beyond_doubt(None, &test), self.by_index(test)?);
+        Ok(match sure {
+            Some(sure) => Filter::And(vec![tokens, sure]),
+            None => tokens,
+        })
+    }
+
+    /// A test that has nothing to look for matches nothing.
+    fn by_index(&self, test: TokenTest) -> Result<Filter, Error> {
         if test.terms.is_empty() && test.prefixes.is_empty() {
             return Ok(Filter::Or(Vec::new()));
         }
         self.check_sigmas(test.terms.iter().chain(&test.prefixes))?;
+        Ok(Filter::Tokens(self.attribute, Arc::new(test)))
+    }
+
+    /// What a row that passes `test` must also pass, if only those that surely match are wanted.
+    fn beyond_doubt(&self, fragmenting: Option<Fragmenting>, test: &TokenTest) -> Option<Filter> {
         let is_doubtful = self.binder.purpose == Purpose::Write && test.may_match_by_chance();
-        let test = Arc::new(test);
-        let tokens = Filter::Tokens(self.attribute, test.clone());
-        if !is_doubtful || self.binder.lets_ties_pass() {
-            return Ok(tokens);
-        }
-        let sure = Arc::new(ValueTest::Unmistakable(test));
-        Ok(Filter::And(vec![tokens, Filter::Value(Field::Attribute(self.attribute), sure)]))
+        (is_doubtful && !self.binder.lets_ties_pass()).then(|| {
+            // The index clears the rows that join nothing, so that only the others are read.
+            let joined = TokenTest { rule: TokenRule::Joined, ..test.clone() };
+            let sure = ValueTest::Unmistakable(fragmenting, Arc::new(test.clone()));
+            Filter::Or(vec![
+                Filter::Not(Box::new(Filter::Tokens(self.attribute, Arc::new(joined)))),
+                Filter::Value(Field::Attribute(self.attribute), Arc::new(sure)),
+            ])
+        })
     }
 
     /// Bounds the [spellings](Analysis::spellings) of `terms` that an index is asked for.

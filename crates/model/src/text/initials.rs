@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use freshet_governor::Scratch;
 
 use super::analysis::Analysis;
+use super::legal::PlainText;
 use super::phrase::Place;
 use super::tokens::{ELEMENT_SHIFT, Position, Spans};
 use super::words::Gap;
@@ -31,15 +32,20 @@ impl Initials {
     pub fn new(analysis: &Analysis, elements: &[&str], memory: &mut Scratch) -> Self {
         let mut found = Self::default();
         for (text, element) in elements.iter().zip(0u64..) {
+            let plain = PlainText::new(text, analysis.orthography(), false);
+            let text = plain.as_str();
             let mut at = element << ELEMENT_SHIFT;
             analysis.split_text(text, true, |words, bytes| {
-                let rest = &text[bytes.end..];
+                let rest = text[bytes.end..].trim_start_matches('\u{200b}');
                 if let Some(Gap::Open { joint: "", is_likely }) = words.get(1).map(|it| it.gap)
                     && rest.starts_with(|it: char| it == '.' || it.is_whitespace())
                 {
                     memory.grow(LETTER_BYTES);
                     found.open.insert(at);
-                    found.likely.extend(is_likely.then_some(at));
+                    // After a blank line, a letter is likelier to number a heading.
+                    let gap = rest.chars().take_while(|it| !it.is_alphanumeric());
+                    let is_near = gap.filter(|it| *it == '\n').count() < 2;
+                    found.likely.extend((is_likely && is_near).then_some(at));
                 }
                 if words[0].gap != Gap::Break
                     && rest.starts_with('.')

@@ -37,6 +37,8 @@ pub enum TokenRule {
     Each(Vec<Keyword>),
     /// The text holds them at positions that suit.
     Near(Proximity),
+    /// The text holds at least one as several words that are joined.
+    Joined,
 }
 
 /// What a query for words in any order takes for one word, such as `U. S. C.`
@@ -71,6 +73,7 @@ impl TokenTest {
     /// Whether letters that are only neighbours could be read as one of its terms.
     pub(crate) fn may_match_by_chance(&self) -> bool {
         let is_short = |term: &String| {
+            let term = term.split('\'').next().unwrap_or(term);
             (2..=MAX_CHANCE_LETTERS).contains(&term.chars().count())
                 && term.chars().all(char::is_alphabetic)
         };
@@ -101,12 +104,13 @@ impl TokenTest {
                 whole.is_in(places) || !parts.is_empty() && parts.iter().all(|it| it.is_in(places))
             }),
             TokenRule::Near(proximity) => proximity.holds(places),
+            TokenRule::Joined => places.iter().flatten().any(|place| place.spans != Spans::ONE),
         }
     }
 
     fn phrases(&self) -> Vec<&Phrase> {
         match &self.rule {
-            TokenRule::Any | TokenRule::All => Vec::new(),
+            TokenRule::Any | TokenRule::All | TokenRule::Joined => Vec::new(),
             TokenRule::Each(keywords) => keywords.iter().flat_map(Keyword::phrases).collect(),
             TokenRule::Near(proximity) => proximity.operands.iter().flatten().collect(),
         }

@@ -4,13 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use freshet_governor::{Scratch, hold, spend};
-use freshet_model::{
-    Document, Fragment, Highlight, HighlightOptions, OffsetUnit, Scalar, Score, Value, Vectors,
-};
+use freshet_model::{Document, Fragment, Highlight, HighlightOptions, OffsetUnit, Score, Value};
 
 use super::scored::DocumentScorer;
 use super::snippet::snippet;
-use super::spanning::{Spanning, without_overlap};
+use super::spanning::{Spanning, with_only, without_overlap};
 
 /// What the two ends of a match take in the map that converts them.
 const RECOUNTED_MATCH_BYTES: u64 = 256;
@@ -30,18 +28,16 @@ pub(super) fn highlight(
 ) -> Vec<Fragment> {
     let Some(value) = document.get(request.attribute) else { return Vec::new() };
     let texts = Vec::from_iter(value.texts());
-    let mut alone =
-        Document { id: document.id.clone(), vectors: Vectors::NONE, attributes: Vec::new() };
     let (mut found, mut memory) = (Vec::new(), Scratch::default());
     let divide = |text| request.options.fragmenting.divide(text, &request.analysis, &mut memory);
     let divided = Vec::from_iter(texts.iter().copied().map(divide));
-    let spanning = Spanning::new(&request.score, document, &texts, &divided);
+    let spanning = Spanning::new(request, document, &texts, &divided);
     let has_spanning = !spanning.is_empty() && scorer.score(document).to_f64() > 0.0;
     for (element, (text, fragments)) in texts.iter().zip(divided).enumerate() {
         for bytes in fragments {
-            let fragment = Value::Scalar(Scalar::String(text[bytes.clone()].into()));
-            alone.attributes = vec![(request.attribute, fragment)];
-            let score = scorer.score(&alone).to_f64();
+            let score = scorer
+                .score(&with_only(document, request.attribute, &text[bytes.clone()]))
+                .to_f64();
             if score > 0.0 || has_spanning && spanning.within(element, &bytes).next().is_some() {
                 memory.grow(2 * size_of::<Found>() as u64);
                 found.push(Found { score, element, bytes });

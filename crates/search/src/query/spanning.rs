@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use freshet_governor::hold;
-use freshet_model::{Document, Filter, Score};
+use freshet_model::{AttributeId, Document, Filter, Highlight, Scalar, Value, Vectors};
 
 /// Their bytes in each element, ascending and without overlap. It is empty if there are none.
 pub(super) struct Spanning(Vec<Vec<Range<usize>>>);
@@ -11,25 +11,32 @@ pub(super) struct Spanning(Vec<Vec<Range<usize>>>);
 impl Spanning {
     /// Those of `score` in the `texts` of `document`, each of which has its `fragments`.
     pub fn new(
-        score: &Score,
+        &Highlight { ref score, attribute, .. }: &Highlight,
         document: &Document,
         texts: &[&str],
         fragments: &[Vec<Range<usize>>],
     ) -> Self {
-        let is_in_one = |test: &Filter| {
+        let is_in_one = |filter: &Filter| {
+            let passes = |text: &str| filter.matches(&with_only(document, attribute, text));
             let mut elements = texts.iter().zip(fragments);
-            elements
-                .any(|(text, all)| all.iter().any(|it| !test.locate(&text[it.clone()]).is_empty()))
+            elements.any(|(text, all)| all.iter().any(|it| passes(&text[it.clone()])))
         };
         let passed = score.filters().into_iter().filter(|filter| filter.matches(document));
-        let tests = passed.flat_map(Filter::sought);
+        let tests = passed.flat_map(|filter| {
+            let spans = !is_in_one(filter);
+            filter
+                .sought()
+                .into_iter()
+                .filter(move |it| spans || !std::ptr::eq(*it, filter) && !is_in_one(it))
+        });
         let mut found = Vec::new();
-        for test in tests.filter(|test| !is_in_one(test) && test.matches(document)) {
+        for test in tests.filter(|test| test.matches(document)) {
             found.resize(texts.len(), Vec::new());
             for (found, text) in found.iter_mut().zip(texts) {
                 found.extend(without_overlap(match test {
                     Filter::Tokens(_, test) => test.locate_in_element(text),
-                    _ => test.locate(text),
+                    Filter::Value(_, test) => test.locate(text),
+                    _ => Vec::new(),
                 }));
             }
         }
@@ -67,4 +74,10 @@ pub(super) fn without_overlap(mut found: Vec<Range<usize>>) -> Vec<Range<usize>>
     hold(size_of_val(&found[..]) as u64);
     found.shrink_to_fit();
     found
+}
+
+/// `document` as if it had only this `text`.
+pub(super) fn with_only(document: &Document, attribute: AttributeId, text: &str) -> Document {
+    let attributes = vec![(attribute, Value::Scalar(Scalar::String(text.into())))];
+    Document { id: document.id.clone(), vectors: Vectors::NONE, attributes }
 }

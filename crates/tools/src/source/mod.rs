@@ -71,6 +71,14 @@ impl Input {
         self.format.or(Format::of(&self.paths[0])) == Some(Format::Npy)
     }
 
+    /// Whether none of it comes from a pipe.
+    pub fn can_be_read_again(&self) -> bool {
+        self.paths
+            .iter()
+            .chain(&self.attributes)
+            .all(|path| path != "-" && (path.is_file() || path.is_dir()))
+    }
+
     /// Reading moves `bar`. Where text could mean several things, it is read as `declared`.
     pub fn open(&self, declared: &Declared, bar: &ProgressBar) -> Result<Source> {
         let mut source = match (&self.paths[..], &self.attributes) {

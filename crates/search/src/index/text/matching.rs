@@ -21,6 +21,7 @@ pub(crate) fn matching(index: TextView<'_>, test: &TokenTest) -> Result<Vec<u64>
         TokenRule::Any | TokenRule::All => holding_terms(lexicons, test, everything),
         TokenRule::Each(keywords) => holding_each(&search()?, keywords, everything),
         TokenRule::Near(proximity) => search()?.near(proximity, everything),
+        TokenRule::Joined => search()?.joining(&everything),
     }
 }
 

@@ -71,6 +71,11 @@ impl<'a> PhraseSearch<'a> {
         phrase.to_tokens()?.into_iter().map(only_list).collect()
     }
 
+    /// Those of the `candidates` in which some term stands for several words.
+    pub fn joining(&self, candidates: &[u64]) -> Result<Vec<u64>, ReadError> {
+        Ok(holding_any(self.terms.iter().flat_map(|term| &term.spans).map(Ok), candidates)?)
+    }
+
     /// Those of the `candidates` that hold `phrase`.
     pub fn holding(&self, phrase: &Phrase, candidates: &[u64]) -> Result<Vec<u64>, ReadError> {
         let mut matched = vec![0; candidates.len()];
