@@ -17,6 +17,7 @@ The testers and reviewers that these pages mention were language models.
 - [Bugs that have been reported, and have no file yet](reported-bugs.md)
 - [The cases that first showed the bugs, run together](first-cases.md)
 - [Tests that were changed](changed-tests.md)
+- [Where the documents contradicted each other](contradictions.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
 - [What changed after it](later-changes.md)
 - [What the corrections cost](cost-of-corrections.md)
@@ -132,6 +133,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Listing, revoking and limiting keys](key-lifecycle.md)
 - [One record for each request: the audit log, usage and slow queries](request-records.md)
 - [Proof of erasure, and sizes in the list call](erasure.md)
+- [Leads about undoing, purges and backups](leads-of-undo-and-backups.md)
 - [Very many namespaces: listing, the limit on open ones, and the census](many-namespaces.md)
 - [Alerts that can fire](monitoring.md)
 - [Other stores, and how to tell a safe one](stores.md)

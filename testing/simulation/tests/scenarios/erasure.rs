@@ -104,3 +104,47 @@ fn no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug purge_done_before_late_put")]
+fn no_segment_that_lands_late_brings_a_row_back_into_the_bucket_after_its_purge() {
+    tell(
+        |plan| plan.indexers = 2,
+        async |client| {
+            // Each job whose upload is held up is given to the other indexer in the end.
+            let uploads = client.fleet.world.hold_segments(INDEXER);
+            for change in
+                [upsert(client, [7, BALLAST_ID], 0), upsert(client, [7, BALLAST_ID], 1), remove(7)]
+            {
+                client.perform(NAME, change).await;
+                client.perform(NAME, Operation::Purge).await;
+                await_purge(client, NAME).await;
+            }
+            assert_eq!(super::undo::holding_row_7(client), [""; 0]);
+            drop(uploads);
+            sleep(ms(1_000)).await;
+            let holding = super::undo::holding_row_7(client);
+            assert_eq!(holding, [""; 0], "known bug purge_done_before_late_put");
+        },
+    );
+}
+
+#[test]
+fn a_hold_that_is_erased_with_its_source_while_it_copies_is_not_called_damaged() {
+    let counters = freshet_simulation::Counters::default();
+    let _counting = metrics::set_default_local_recorder(&counters);
+    tell(without_undo, async |client| {
+        let fleet = &client.fleet;
+        client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+        client.await_index(NAME).await;
+        let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_segments(it)));
+        hold(client).await;
+        change(client, "held", &[Operation::SetReadOnly(false), Operation::Delete]).await;
+        client.perform(NAME, Operation::Delete).await;
+        let is_gone = || with_mark(client, "namespaces/tenant/", b"").is_empty();
+        fleet.world.wait_for(MINUTE, is_gone).await.unwrap();
+        drop(stalls);
+        sleep(MINUTE).await;
+    });
+    assert!(!counters.tally().contains_key("freshet_damaged_namespaces_total"));
+}
