@@ -197,17 +197,22 @@ async fn a_node_that_was_down_serves_nothing_under_a_revoked_key_and_can_erase_i
     revoke(&cluster, &["key"]).await;
     cluster.start_all().await.unwrap();
 
-    let first_attempt = |key| {
-        client
+    // Only the deletion of a log that cannot be read loses receipts.
+    let sender = |name: &str, key| match name {
+        "logged" => client
             .clone()
             .with_header("idempotency-key", key)
-            .with_header("x-stainless-retry-count", "0")
+            .with_header("x-stainless-retry-count", "0"),
+        _ => client.clone(),
     };
     for table in [&mut asked, &mut logged] {
         assert_eq!(status_of_query(&client, &table.name).await, 424);
         table.delete_namespace(&client).await;
         let purge = format!("/v1/namespaces/{}/purge", table.name);
-        settled(async || first_attempt("purge").send("POST", &purge, "").await).await.ok().unwrap();
+        settled(async || sender(&table.name, "purge").send("POST", &purge, "").await)
+            .await
+            .ok()
+            .unwrap();
     }
     for table in [&mut asked, &mut logged] {
         let path = format!("/_control/encryption?prefix=freshet/namespaces/{}/", table.name);
@@ -216,7 +221,7 @@ async fn a_node_that_was_down_serves_nothing_under_a_revoked_key_and_can_erase_i
             keys.as_object().unwrap().values().all(|key| key == "")
         };
         until_true("nothing under the key is left", is_erased).await;
-        table.upsert(&first_attempt("load"), 0..20, 2).await;
+        table.upsert(&sender(&table.name, "load"), 0..20, 2).await;
     }
     until_true("the disk is wiped", async || !has_file_of(node.directory(), "idle")).await;
     asked.check(&client).await;

@@ -206,6 +206,21 @@ impl Client {
         interpret(namespace, operation, reply)
     }
 
+    /// The same, with a `key` and a count of 0.
+    pub async fn send_abandoned_first(
+        &self,
+        node: usize,
+        namespace: &str,
+        operation: &Operation,
+        key: u64,
+    ) -> Attempt<Answer> {
+        let mut request = Sdk::Counting.request(&Call::of(namespace, operation), 0);
+        request.headers_mut().insert("idempotency-key", key.into());
+        let reply =
+            exchange(self.fleet.clone(), node, (request, Socket::Closed), 2 * CALM_PATIENCE);
+        interpret(namespace, operation, reply.await)
+    }
+
     /// Delivers an attempt later, and without the hang-up that would withdraw it.
     fn hold_back(&self, request: Request<Bytes>, socket: Socket) {
         let (fleet, node) = (self.fleet.clone(), self.any_node());

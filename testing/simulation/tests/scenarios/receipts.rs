@@ -176,6 +176,9 @@ fn a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hu
                         if has_no_count { Attempt::Unknown } else { Attempt::Refused(503) };
                     assert_eq!(late, expected, "{header:?}");
                 }
+                // Only a probe stops this one.
+                let late = client.send_abandoned_first(0, "broken", &write, 1_001).await;
+                assert_eq!(late, Attempt::Refused(503));
                 assert_eq!(client.insist(0, "broken", &READ).await.0, Answer::Absent);
                 client.fleet.replace_all().await;
             }

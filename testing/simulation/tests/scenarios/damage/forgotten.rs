@@ -78,6 +78,7 @@ fn resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipt
                 let keys = rig.keys(&format!("namespaces/tenant{folder}"));
                 rig.replace(keys.iter().nth_back(from_last).unwrap(), replacement);
                 rig.restart_node().await;
+                rig.passes_gaps.set(folder == "/receipts/");
                 assert_eq!(rig.delete(NAME).await, 200);
                 check_only_resends_are_refused(rig, id, Some(2)).await;
             });

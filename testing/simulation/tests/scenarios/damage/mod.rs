@@ -40,6 +40,8 @@ type Rows = Result<Value, u16>;
 
 /// One node and one indexer, whose replies need not be right.
 struct Rig {
+    /// Set by the stories that lose receipts.
+    passes_gaps: std::cell::Cell<bool>,
     world: Arc<World>,
     fleet: Arc<Fleet>,
 }
@@ -68,7 +70,7 @@ fn tell_adjusted<T>(
         adjust(&mut plan);
         let fleet = Fleet::launch(&world, plan);
         fleet.settle().await;
-        story(&Rig { world, fleet }).await
+        story(&Rig { passes_gaps: false.into(), world, fleet }).await
     })
 }
 
@@ -90,7 +92,7 @@ const IMPORT_KEY: &str = "load";
 impl Rig {
     /// Through the first node that runs. Resends for a while as long as the answer is a 503.
     /// A repeat that is taken for a duplicate is sent again as an SDK would send it. One with no key that
-    /// meets a gap in the receipts is sent again with a key, as if it had been deferred.
+    /// meets a gap in the receipts may be sent again with a key, as if it had been deferred.
     async fn call(&self, method: &str, path: &str, body: Value, key: Option<&str>) -> (u16, Value) {
         let door = self.fleet.addresses().find(|it| self.fleet.node(*it).is_some()).unwrap();
         let (host, node) =
@@ -113,7 +115,10 @@ impl Rig {
                 continue;
             }
             let says = |words| String::from_utf8_lossy(reply.body()).contains(words);
-            if key.is_none() && (says("To write it regardless") || says("if this one is new")) {
+            if self.passes_gaps.get()
+                && key.is_none()
+                && (says("To write it regardless") || says("if this one is new"))
+            {
                 (key, has_count) = (Some(format!("{:?}", self.world.now())), true);
                 continue;
             }
