@@ -181,7 +181,7 @@ mod tests {
         let all = vec![trace(1, 7, NOW), trace(2, 7, NOW), trace(2, 8, NOW + DAY_MS)];
         let at = |now| [1, 2, 3].map(|it| Traces::new(all.clone(), now).effect_of(RequestHash(it)));
         assert_eq!(at(NOW + DAY_MS), [Some(Effect(7)), Some(Effect::UNKNOWN), None]);
-        assert_eq!(at(NOW + DAY_MS + MINUTE_MS), [None, Some(Effect::UNKNOWN), None]);
+        assert_eq!(at(NOW + DAY_MS + MINUTE_MS), [None, Some(Effect(8)), None]);
     }
 
     #[test]
