@@ -133,7 +133,12 @@ impl Client {
         let reply = self.send_once(method, path, body.clone()).await?;
         let is_repeat = || String::from_utf8_lossy(&reply.body).contains("a late duplicate");
         if self.confirms_repeats && reply.status == 409 && is_repeat() {
-            let first = self.clone().with_header("x-stainless-retry-count", "0");
+            let mut first = self.clone().with_header("x-stainless-retry-count", "0");
+            if method == "DELETE" {
+                // A count does not show that a deletion is new. The refusal's id is random, and will do for a key.
+                let id = reply.headers.get("x-request-id").context("the reply has no id")?;
+                first = first.with_header("idempotency-key", id.to_str()?);
+            }
             return first.send_once(method, path, body).await;
         }
         Ok(reply)

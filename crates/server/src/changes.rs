@@ -66,9 +66,8 @@ impl Changes<'_> {
         head: &Head,
         body_bytes: Option<u64>,
     ) -> bool {
-        authorized.changes_state()
-            && body_bytes.is_some_and(|bytes| bytes <= MAX_CARRIED_BYTES as u64)
-            && self.deferrals.is_allowed(&head.headers)
+        body_bytes.is_some_and(|bytes| bytes <= MAX_CARRIED_BYTES as u64)
+            && authorized.change().is_some_and(|it| self.deferrals.is_allowed(it, &head.headers))
     }
 
     /// What to tell a request that was turned away before it was served.
@@ -95,13 +94,13 @@ impl Changes<'_> {
         (arrival, sender): (Arrival, Option<&Sender>),
     ) -> Reply {
         let (deferrals, operation, headers) = (self.deferrals, request.operation, &head.headers);
-        let is_rare = token.is_none() && identity::fetches_answers(headers) && deferrals.is_on();
-        request.may_be_copied = identity::may_be_copied(operation, headers, is_rare);
         if let Some(token) = token {
+            request.may_be_copied = identity::may_have_been_copied(operation, headers);
+            request.may_be_resent = identity::resends_after_fetch(headers);
             return Box::pin(self.fetch(request, token, (arrival, sender))).await;
         }
-        request.may_be_copied |= identity::runtime_copies(headers);
-        let can_defer = deferrals.is_allowed(headers);
+        request.may_be_copied = identity::may_be_copied(operation, headers);
+        let can_defer = deferrals.is_allowed(operation, headers);
         if can_defer && let Some(cause) = Box::pin(self.cause_to_defer(&request, head)).await {
             match deferrals.defer(&request, head, cause) {
                 Some(accepted) => return accepted,
@@ -185,7 +184,9 @@ impl Changes<'_> {
     fn defer_refusal(self, request: &Request, head: &Head, reply: Reply) -> Reply {
         let cause = match reply.resend {
             Resend::Unstated | Resend::AfterProbe(_) => return reply,
-            _ if reply.is_final || !self.deferrals.is_allowed(&head.headers) => return reply,
+            _ if reply.is_final || !self.deferrals.is_allowed(request.operation, &head.headers) => {
+                return reply;
+            }
             Resend::Overtaken => Cause::MayBeDuplicate,
             Resend::Safe => Cause::Refusal,
         };

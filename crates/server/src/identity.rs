@@ -21,9 +21,12 @@ const ASYNC: HeaderName = HeaderName::from_static("x-stainless-async");
 const PREFER: HeaderName = HeaderName::from_static("prefer");
 const VERSION: HeaderName = HeaderName::from_static("x-stainless-package-version");
 const LANGUAGE: HeaderName = HeaderName::from_static("x-stainless-lang");
-/// These fetch an answer outside their loop of retries. The SDK for Go does so inside it, and after a
-/// failed fetch may send the change again.
+/// Any change of these may be deferred.
 const FETCHING_SDKS: [&str; 2] = ["python", "js"];
+/// These fetch answers too. Only their deletions are deferred, since nothing else of theirs is sent twice.
+const OTHER_FETCHING_SDKS: [&str; 4] = ["go", "java", "ruby", "csharp"];
+/// Until this release, the SDK for Java left the resends of its HTTP library on.
+const FIRST_SAFE_JAVA_SDK: (u32, u32) = (1, 13);
 const RUNTIME: HeaderName = HeaderName::from_static("x-stainless-runtime");
 const RUNTIME_VERSION: HeaderName = HeaderName::from_static("x-stainless-runtime-version");
 /// Bun calls itself Node. Its releases up to 1.3, which ended the copying, each give one of these versions.
@@ -58,22 +61,44 @@ pub(crate) fn is_first_without_key(headers: &HeaderMap) -> bool {
     retry_count(headers) == Some(0) && headers.get(IDEMPOTENCY_KEY).is_none_or(|key| key.is_empty())
 }
 
-/// Whether the client would fetch the answer to a [deferred](crate::deferral) change, and never
-/// send that change again.
-pub(crate) fn fetches_answers(headers: &HeaderMap) -> bool {
+/// Whether the client would fetch the answer to a [deferred](crate::deferral) change.
+pub(crate) fn fetches_answers(headers: &HeaderMap, is_any_sdk_deferred: bool) -> bool {
+    let is_among = |sdks: &[&str]| sdks.iter().any(|sdk| is_from(headers, sdk));
     headers.get(PREFER).is_some_and(|value| value == RESPOND_ASYNC)
-        && headers.get(LANGUAGE).is_some_and(|value| FETCHING_SDKS.iter().any(|sdk| value == sdk))
+        && (is_among(&FETCHING_SDKS) || is_any_sdk_deferred && is_among(&OTHER_FETCHING_SDKS))
 }
 
-/// Whether this attempt is taken for one that its transport may send twice, unknown to the SDK's count.
-///
-/// HTTP allows that for any DELETE, but a deletion that is taken so cannot be told from an earlier one
-/// of the same count. So it is assumed only of the asynchronous Python SDK, whose transport does it,
-/// and where a deletion `is_rare`: a resend whose first attempt would have been deferred.
-pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap, is_rare: bool) -> bool {
+/// Whether the client fetches inside its loop of retries, and so sends the change again if the fetch fails.
+pub(crate) fn resends_after_fetch(headers: &HeaderMap) -> bool {
+    is_from(headers, "go")
+}
+
+fn is_from(headers: &HeaderMap, language: &str) -> bool {
+    headers.get(LANGUAGE).is_some_and(|value| value == language)
+}
+
+/// Whether this attempt is taken for one that may be sent twice, unknown to the SDK's count. HTTP lets any
+/// transport or proxy do that to a DELETE.
+pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap) -> bool {
+    operation == Operation::Delete || runtime_copies(headers) || is_old_java_sdk(headers)
+}
+
+/// The same for the first attempt of a deferred change, by the headers of its fetch. That matters only just after
+/// an upgrade, so it is assumed only of the one current SDK whose own transport does it.
+pub(crate) fn may_have_been_copied(operation: Operation, headers: &HeaderMap) -> bool {
     operation == Operation::Delete
-        && (headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
-            || is_rare)
+        && headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
+}
+
+/// A repackaged SDK may not know its version. But only recent ones state a preference.
+fn is_old_java_sdk(headers: &HeaderMap) -> bool {
+    let version = || {
+        let mut numbers = headers.get(VERSION)?.to_str().ok()?.split('.').map(str::parse);
+        Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
+    };
+    is_from(headers, "java")
+        && !headers.contains_key(PREFER)
+        && version() < Some(FIRST_SAFE_JAVA_SDK)
 }
 
 /// Whether the client's runtime may send any request again when a reused connection breaks, unknown to the SDK.
@@ -85,12 +110,12 @@ pub(crate) fn runtime_copies(headers: &HeaderMap) -> bool {
                 .get(RUNTIME_VERSION)
                 .is_some_and(|value| VERSIONS_OF_BUN.iter().all(|bun| value != bun))
     };
-    headers.get(LANGUAGE).is_some_and(|value| value == "js") && !is_node()
+    is_from(headers, "js") && !is_node()
 }
 
 /// Whether the client appends a relative address to its base URL, and not to that of its request.
 pub(crate) fn resolves_from_base(headers: &HeaderMap) -> bool {
-    headers.get(LANGUAGE).is_some_and(|value| value == "python")
+    is_from(headers, "python")
         && headers.get(VERSION).is_some_and(|value| value.as_bytes().starts_with(b"2.2."))
 }
 
@@ -112,6 +137,7 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
             origin: if request.was_deferred {
                 KeyOrigin::Deferral {
                     may_be_copied: request.may_be_copied,
+                    may_be_resent: request.may_be_resent,
                     is_old: request.is_token_old,
                 }
             } else {
