@@ -140,6 +140,9 @@ pub(crate) struct Attempt {
     /// Whether the router has a lease. If not, the answer must rest on nobody else's either.
     #[serde(default)]
     pub(crate) trusts_clocks: bool,
+    /// Set if the router could have been frozen with this change in hand, unknown to itself, until that long ago.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) unwatched_until: Option<Duration>,
     pub(crate) waited: Duration,
     pub(crate) time_left: Duration,
 }

@@ -27,6 +27,8 @@ struct Reading {
     uptime: Duration,
     /// By our own clock.
     asked: Instant,
+    /// From then until this one, there has always been a recent reading.
+    unbroken_since: Instant,
 }
 
 /// The latest reading of each member's clock.
@@ -53,8 +55,15 @@ impl PeerClocks {
             // Each of the others would show the same freeze again.
             self.0.clear();
         }
-        self.0.insert(peer, Reading { uptime, asked });
+        let unbroken_since = self.watched_since(peer, now);
+        self.0.insert(peer, Reading { uptime, asked, unbroken_since });
         was_frozen
+    }
+
+    /// Since when the clock of `peer` would have shown any freeze.
+    pub(crate) fn watched_since(&self, peer: Incarnation, now: Instant) -> Instant {
+        let recent = self.0.get(&peer).filter(|reading| now - reading.asked < MAX_READING_AGE);
+        recent.map_or(now, |reading| reading.unbroken_since)
     }
 
     /// Whose clock to read before a change goes to `callee`. Its own is best, since it acknowledges

@@ -66,6 +66,11 @@ impl Presence {
         Self { open_after, probes_passed: probes.passed, can_defer: probes.can_defer }
     }
 
+    /// Whether the client has been shown to be there in the `span` before `now`.
+    pub fn was_there_within(self, span: Duration, now: Instant) -> bool {
+        self.open_after.is_some_and(|it| it + span >= now) || self.probes_passed >= MAX_PROBES
+    }
+
     /// Refuses the attempt unless its client was there after another may have been `answered`.
     pub(crate) fn check_after(self, answered: Instant) -> Result<(), Error> {
         let was_there = self.open_after > Some(answered) || self.probes_passed >= MAX_PROBES;

@@ -39,6 +39,8 @@ use crate::{gzip, identity, listing};
 const MAX_PINS: usize = 256;
 /// A query that is started again on a slower lane has at least this long to find its snapshot.
 const TIME_TO_RESTART: Duration = Duration::from_secs(2);
+/// A probe that is no older than this is never out of date. It is shorter than any pause that counts.
+const TIME_TO_PROBE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Owner {
     /// Its lanes are those of `admission`.
@@ -260,7 +262,11 @@ impl Owner {
         let presence = |probes| Presence::new(probes, context.process_id);
         work.call.presence = request.probes.as_ref().map(presence);
         let mut facts = Facts::default();
+        let may_be_abandoned = work.call.presence.zip(work.attempt.unwatched_until).is_some_and(
+            |(presence, until)| !presence.was_there_within(until.max(TIME_TO_PROBE), work.began),
+        );
         let reply = match request.operation {
+            _ if may_be_abandoned => Err(Error::MayBeAbandoned.into()),
             operation if operation.is_write() => self.write(work, &mut facts).await,
             _ => self.manage(work, &mut facts).boxed().await,
         };

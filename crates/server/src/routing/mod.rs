@@ -51,6 +51,8 @@ const LONG_OVERRUN: Duration = Duration::from_secs(30);
 /// An attempt that takes longer is watched, so often, in case the bucket and its node have fallen silent.
 const USUAL_WAIT: Duration = Duration::from_secs(2);
 const OUTAGE_CHECK: Duration = Duration::from_millis(250);
+/// A node that wakes has read what was waiting in its sockets within this time.
+const TIME_TO_READ: Duration = Duration::from_secs(10);
 /// By then its busy namespaces have moved to a new node, or it follows them and knows their owners.
 const NEWCOMER_FOR: Duration = Duration::from_secs(3);
 
@@ -396,18 +398,22 @@ impl Router {
     ) -> Outcome {
         let host = &self.owner.host;
         let (now, trusts_clocks) = (host.now(), self.owner.cluster.has_lease());
+        let is_local = view.me == Some(target.node);
+        let may_be_held = !is_local && request.operation.changes_state();
         let attempt = Attempt {
             may_claim: target.may_claim,
             known_replicas: target.known_replicas,
             from_memory: progress.told.is_none(),
             holders: [view.latest_me.filter(|_| !trusts_clocks), None],
             trusts_clocks,
+            unwatched_until: may_be_held
+                .then(|| self.unwatched_until(target.node, progress))
+                .flatten(),
             waited: now - progress.received,
             time_left: progress.deadline - now,
         };
         let overrun = if request.operation.searches() { QUERY_OVERRUN } else { LONG_OVERRUN };
         let limit = progress.deadline + overrun;
-        let is_local = view.me == Some(target.node);
         let cluster = &self.owner.cluster;
         let way = (!is_local).then(|| cluster.way_to(target.node));
         let change_held_since = request.operation.changes_state().then_some(progress.connected);
@@ -432,6 +438,13 @@ impl Router {
             progress.is_cut_short.store(true, Ordering::Relaxed);
         }
         outcome
+    }
+
+    /// See [`Attempt::unwatched_until`].
+    fn unwatched_until(&self, owner: Incarnation, progress: &Progress) -> Option<Duration> {
+        let since = self.owner.cluster.watched_since(owner)?;
+        let may_have_held = progress.connected <= since && progress.received < since + TIME_TO_READ;
+        may_have_held.then(|| self.owner.host.now() - since)
     }
 
     /// Ends when an attempt at `node`, which was sent to last for this `time`, is no longer worth waiting for.
