@@ -109,7 +109,9 @@ impl Changes<'_> {
                 None => {}
             }
         }
-        let reply = self.route(&mut request, can_defer, (arrival, sender)).await;
+        let known =
+            Probes { can_defer, is_proxied: identity::is_proxied(head), ..Probes::default() };
+        let reply = self.route(&mut request, known, (arrival, sender)).await;
         self.defer_refusal(&request, head, reply)
     }
 
@@ -140,7 +142,7 @@ impl Changes<'_> {
         }
         let host = &self.router.owner.host;
         let reply = loop {
-            let reply = self.route(&mut request, false, (arrival, sender)).await;
+            let reply = self.route(&mut request, Probes::default(), (arrival, sender)).await;
             let pause = reply.retry_after.unwrap_or_default().max(LEAST_PAUSE);
             let has_time = host.now() + pause < arrival.received + WAIT_FOR_ROOM;
             if reply.status != 429 || !token.waits || !has_time {
@@ -158,13 +160,13 @@ impl Changes<'_> {
     async fn route(
         self,
         request: &mut Request,
-        can_defer: bool,
+        known: Probes,
         (arrival, sender): (Arrival, Option<&Sender>),
     ) -> Reply {
         for passed in 0..=MAX_PROBES {
             request.probes = match sender {
-                Some(sender) => Some(Probes { readings: sender.readings(), passed, can_defer }),
-                None => can_defer.then(Probes::by_deferral_alone),
+                Some(sender) => Some(Probes { readings: sender.readings(), passed, ..known }),
+                None => known.can_defer.then(Probes::by_deferral_alone),
             };
             let reply = self.router.route(request, arrival).await;
             let (Resend::AfterProbe(reading), Some(sender)) = (reply.resend, sender) else {

@@ -4,7 +4,8 @@ use freshet_host::{Host, Lane};
 use freshet_namespace::{Identity, KeyOrigin, Reach};
 use freshet_storage::receipts::RequestHash;
 use freshet_storage::receipts::encrypted_answers::alias;
-use http::{HeaderMap, HeaderName};
+use http::request::Parts as Head;
+use http::{HeaderMap, HeaderName, Version};
 use sha2::{Digest, Sha256};
 
 use crate::endpoint::Operation;
@@ -111,6 +112,13 @@ pub(crate) fn runtime_copies(headers: &HeaderMap) -> bool {
                 .is_some_and(|value| VERSIONS_OF_BUN.iter().all(|bun| value != bun))
     };
     is_from(headers, "js") && !is_node()
+}
+
+/// Whether the request shows that a proxy has passed it on. Unless told otherwise, nginx adds no header, but
+/// speaks HTTP/1.0.
+pub(crate) fn is_proxied(head: &Head) -> bool {
+    let signs = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
+    head.version == Version::HTTP_10 || signs.iter().any(|name| head.headers.contains_key(*name))
 }
 
 /// Whether the client appends a relative address to its base URL, and not to that of its request.

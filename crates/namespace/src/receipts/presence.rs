@@ -41,12 +41,15 @@ pub struct Probes {
     /// Whether it would defer the change, if that were refused as [overtaken](Error::Overtaken).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub can_defer: bool,
+    /// Whether the change shows that its connection is a proxy's, which passes any probe.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_proxied: bool,
 }
 
 impl Probes {
     /// For a change that can be deferred, but has no connection to probe.
     pub fn by_deferral_alone() -> Self {
-        Self { readings: Vec::new(), passed: MAX_PROBES, can_defer: true }
+        Self { passed: MAX_PROBES, can_defer: true, ..Self::default() }
     }
 }
 
@@ -56,6 +59,7 @@ pub struct Presence {
     open_after: Option<Instant>,
     probes_passed: u8,
     pub(crate) can_defer: bool,
+    pub(crate) is_proxied: bool,
 }
 
 impl Presence {
@@ -63,7 +67,12 @@ impl Presence {
     pub fn new(probes: &Probes, process_id: u64) -> Self {
         let ours = probes.readings.iter().find(|reading| reading.process_id == process_id);
         let open_after = ours.map(|reading| Instant::after_boot(reading.elapsed));
-        Self { open_after, probes_passed: probes.passed, can_defer: probes.can_defer }
+        Self {
+            open_after,
+            probes_passed: probes.passed,
+            can_defer: probes.can_defer,
+            is_proxied: probes.is_proxied,
+        }
     }
 
     /// Whether the client has been shown to be there in the `span` before `now`.

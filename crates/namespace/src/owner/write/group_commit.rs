@@ -251,7 +251,15 @@ impl GroupCommit {
         let receipts = &self.sequencer.receipts;
         let repeated = match identity {
             Identity::Anonymous { request, .. } => {
-                receipts.dated(request, self.tenure.age()).map(|(_, (issued, _))| issued).max()
+                let last =
+                    receipts.dated(request, self.tenure.age()).map(|(_, (issued, _))| issued).max();
+                if last.is_some()
+                    && presence.is_proxied
+                    && !receipts.last_changes.is_repeatable(request)
+                {
+                    return Err(Error::Repeated);
+                }
+                last
             }
             Identity::Numbered { request, .. }
                 if presence.can_defer
