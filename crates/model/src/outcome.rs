@@ -34,6 +34,17 @@ pub struct WriteOutcome {
     /// freezes the stored fields, so this is kept in a receipt of its own.
     #[serde(skip)]
     pub description: Option<Bytes>,
+    /// Whether it answers a repeat, which wrote nothing.
+    #[serde(skip)]
+    pub is_repeat: bool,
+}
+
+impl WriteOutcome {
+    /// The same, as the answer to a repeat.
+    #[must_use]
+    pub fn repeated(self) -> Self {
+        Self { is_repeat: true, ..self }
+    }
 }
 
 /// One ranked document, cut down to the query's projection.

@@ -175,7 +175,8 @@ impl Details {
         [self.rows_upserted, self.rows_patched, self.rows_deleted] =
             [&outcome.upserted, &outcome.patched, &outcome.deleted]
                 .map(|kind| kind.as_ref().map(|it| it.rows));
-        self.billable_logical_bytes_written = Some(outcome.logical_bytes);
+        self.billable_logical_bytes_written =
+            Some(if outcome.is_repeat { 0 } else { outcome.logical_bytes });
     }
 
     fn list_ids<'a>(&mut self, mut ids: impl Iterator<Item = api::RowId<'a>>) {

@@ -96,7 +96,7 @@ impl<'a> Attempt<'a> {
         let (host, deadline) = (&self.registry.context.host, self.call.deadline + STAGING_OVERRUN);
         let is_running = |_| unavailable("the copy is still running; send it again to finish it");
         let staged = match host.until(deadline, self.begin_staging()).await.map_err(is_running)? {
-            Ok(Staging::Repeat(outcome)) => return Ok(outcome),
+            Ok(Staging::Repeat(outcome)) => return Ok(outcome.repeated()),
             Ok(Staging::Complete(turn)) => Ok(turn),
             Ok(Staging::Begun(staged)) => {
                 let staged = host.until(deadline, staged).await.map_err(is_running)?;

@@ -284,7 +284,7 @@ impl GroupCommit {
     /// `None` if the write is to be handed back, or its client has gone.
     async fn sequence(&mut self, submission: &Submission, reply: &mut Reply) -> Option<Answer> {
         let verdict = match self.judge(submission.identity).await {
-            Ok(Verdict::Repeat(answer)) => return Some(answer),
+            Ok(Verdict::Repeat(answer)) => return Some(answer.map(WriteOutcome::repeated)),
             Ok(verdict) => verdict,
             Err(error) => return Some(Err(error)),
         };
@@ -378,7 +378,7 @@ impl GroupCommit {
         match resolved {
             None => Ok(Prepared::Later),
             Some(resolved) if is_ambiguous && resolved.writes.is_empty() => {
-                Ok(Prepared::Unchanged(resolved.outcome))
+                Ok(Prepared::Unchanged(resolved.outcome.repeated()))
             }
             Some(resolved) => verdict.check_applies().map(|()| Prepared::Change(schema, resolved)),
         }
