@@ -94,10 +94,8 @@ def test_a_deletion_through_urllib3_spares_the_next_namespace(name):
     assert survives_a_lost_reply(delete_with_urllib3, name)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBug, reason="known bug transport_copies_deletion")
 def test_an_old_sdks_deletion_through_urllib3_spares_the_next_namespace(name):
-    if not survives_a_lost_reply(partial(delete_with_urllib3, **AS_AN_OLD_SDK), name):
-        raise KnownBug
+    assert survives_a_lost_reply(partial(delete_with_urllib3, **AS_AN_OLD_SDK), name)
 
 
 @pytest.mark.parametrize("options", [{}, AS_AN_OLD_SDK])

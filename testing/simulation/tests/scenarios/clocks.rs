@@ -164,25 +164,27 @@ fn a_resent_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_
     });
 }
 
-/// Nobody can then tell the freeze from more of the partition. This write was never resent, and its
-/// connection is still open.
+/// Nobody can then tell the freeze from more of the partition, and this write was never resent.
 #[test]
-#[should_panic(expected = "known bug frozen_router")]
 fn an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran() {
     tell(six_nodes_without_lease, async |client| {
-        let (fleet, (owner, _)) = (&client.fleet, create(client).await);
+        let (fleet, (owner, router)) = (&client.fleet, create(client).await);
         let _stuck =
             Vec::from_iter(fleet.addresses().map(|it| fleet.world.refuse_roster_swaps(it)));
         let cut = fleet.world.sever(Place::Process(owner), Place::Processes);
         sleep(ms(5_000)).await;
-        let others = Vec::from_iter(fleet.addresses().filter(|it| *it != owner));
-        let heal = async {
+        let others = fleet.addresses().filter(|it| *it != owner);
+        let freezes = Vec::from_iter(others.map(|it| fleet.computer(it).unwrap().freeze()));
+        let write = upsert(client, [1], 7);
+        let meanwhile = async {
             sleep(ms(500)).await;
             drop(cut);
+            succeed(client, owner, remove(1)).await;
+            drop(freezes);
         };
-        let (is_applied, ()) =
-            tokio::join!(apply_after_a_short_freeze(client, owner, &others), heal);
-        assert!(!is_applied, "known bug frozen_router: the held write undid a later delete");
+        let (held, ()) = tokio::join!(client.send_abandoned(router, NAME, &write, None), meanwhile);
+        assert_eq!(held, Attempt::Refused(503));
+        succeed(client, router, upsert(client, [2], 0)).await;
     });
 }
 

@@ -193,11 +193,11 @@ fn a_token_that_is_altered_or_moved_to_another_namespace_does_nothing() {
 }
 
 #[test]
-fn a_resend_is_never_deferred_nor_is_an_sdk_that_might_resend_after_a_fetch() {
+fn a_resend_is_never_deferred() {
     tell(
         |_| {},
         async |client| {
-            for (language, retry_count) in [("go", 0), ("python", 1)] {
+            for (language, retry_count) in [("go", 1), ("python", 1)] {
                 assert_eq!(delete(client, language, retry_count).await.status(), 404);
             }
         },
@@ -342,6 +342,83 @@ fn an_sdk_that_resolves_addresses_from_its_base_url_gets_one_that_stays_under_it
                 .header("x-stainless-package-version", "2.2.0");
             let reply = send(client, 0, request, &Value::Null).await;
             assert!(reply.headers()["location"].as_bytes().starts_with(b"v1/namespaces/"));
+        },
+    );
+}
+
+#[test]
+fn a_deletion_that_is_resent_after_its_fetch_takes_effect_once_whichever_arrives_first() {
+    for is_fetch_late in [false, true] {
+        tell(
+            |_| {},
+            async |client| {
+                let location = location(delete(client, "go", 0).await);
+                for (is_resend, status) in [(is_fetch_late, 200), (!is_fetch_late, 503)] {
+                    change(client, upsert(client, [1], 0)).await;
+                    let request = match is_resend {
+                        true => from_sdk(Request::delete(PATH), "go", 1),
+                        false => from_sdk(Request::get(&location), "go", 0),
+                    };
+                    assert_eq!(send(client, 0, request, &Value::Null).await.status(), status);
+                }
+                assert_eq!(ids(client).await, Some(vec![1]));
+            },
+        );
+    }
+}
+
+#[test]
+fn every_current_sdk_can_clear_a_name_again_and_no_copy_of_its_request_does() {
+    tell(
+        |_| {},
+        async |client| {
+            for language in ["go", "java", "ruby", "csharp"].repeat(2) {
+                change(client, upsert(client, [1], 0)).await;
+                let location = location(delete(client, language, 0).await);
+                assert_eq!(ids(client).await, Some(vec![1]));
+                let fetch = from_sdk(Request::get(location), language, 0);
+                assert_eq!(send(client, 1, fetch, &Value::Null).await.status(), 200);
+                assert_eq!(ids(client).await, None);
+            }
+        },
+    );
+}
+
+#[test]
+fn an_equal_count_is_taken_for_a_copy_only_from_a_java_sdk_that_may_have_made_one() {
+    for (version, status) in [("1.12.0", 503), ("unknown", 503), ("1.13.0", 200)] {
+        tell(
+            |_| {},
+            async |client| {
+                for status in [200, status] {
+                    let request = Request::post(PATH)
+                        .header("x-stainless-lang", "java")
+                        .header("x-stainless-package-version", version)
+                        .header("x-stainless-retry-count", 0);
+                    let write = json!({"upsert_rows": [{"id": 1}]});
+                    assert_eq!(send(client, 0, request, &write).await.status(), status);
+                    assert_eq!(ids(client).await == Some(vec![1]), status == 200);
+                    change(client, remove(1)).await;
+                }
+            },
+        );
+    }
+}
+
+/// The SDK is still waiting, so it fetches the copy's token.
+#[test]
+#[should_panic(expected = "known bug transport_copies_deletion")]
+fn a_write_that_a_proxy_sends_again_after_a_lost_reply_takes_effect_once() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = json!({"upsert_rows": [{"id": 1}]});
+            post(client, &write, 0).await;
+            let was_applied = ids(client).await == Some(vec![1]);
+            change(client, remove(1)).await;
+            fetch(client, 0, &location(post(client, &write, 0).await)).await;
+            let is_back = was_applied && ids(client).await == Some(vec![1]);
+            assert!(!is_back, "known bug transport_copies_deletion");
         },
     );
 }

@@ -126,3 +126,35 @@ fn a_plain_repeat_does_not_delete_what_its_first_run_patched() {
         },
     );
 }
+
+/// Whether the twin of a deletion that a hold refused is applied once that is lifted. It has this `header`.
+async fn is_refused_twin_applied(client: &Client, header: &str) -> bool {
+    let delete = || {
+        let request = http::Request::delete(format!("/v2/namespaces/{OTHER}"));
+        super::keys::send(client, 0, request.header(header, "192.0.2.1"), serde_json::Value::Null)
+    };
+    apply_plain(client, &upsert(client, [1], 0)).await;
+    apply_plain(client, &Operation::SetReadOnly(true)).await;
+    assert_eq!(delete().await, 400);
+    apply_plain(client, &Operation::SetReadOnly(false)).await;
+    (delete().await, ids(client).await) != (409, Some(vec![1]))
+}
+
+#[test]
+fn behind_a_proxy_the_twin_of_a_refused_change_is_refused_after_the_hold_is_lifted() {
+    tell(|_| {}, async |client| assert!(!is_refused_twin_applied(client, "x-forwarded-for").await));
+}
+
+#[test]
+#[should_panic(expected = "known bug refused_twin_is_applied")]
+fn the_twin_of_a_refused_change_is_refused_behind_a_proxy_that_leaves_no_sign() {
+    tell(
+        |_| {},
+        async |client| {
+            assert!(
+                !is_refused_twin_applied(client, "host").await,
+                "known bug refused_twin_is_applied"
+            );
+        },
+    );
+}
