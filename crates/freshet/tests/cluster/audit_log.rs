@@ -345,3 +345,20 @@ async fn a_damaged_object_of_the_log_hides_no_other_and_fails_the_command() {
     let run = tool(&cluster, "audit --from 1h").await.failed(first.rsplit('/').next().unwrap());
     assert_eq!(having(&records(&run.stdout), json!({"operation": "delete"})).len(), 1);
 }
+
+#[tokio::test]
+async fn usage_counts_the_bytes_of_a_resent_write_once() {
+    let cluster = Cluster::start(1, &[]).await;
+    let mut billed = 0;
+    for (name, values) in [("idempotency-key", ["k", "k"]), ("x-stainless-retry-count", ["0", "1"])]
+    {
+        let [first, resend] = values.map(|value| cluster.client(0).with_header(name, value));
+        let written = post(&first, CASE, ROWS).await;
+        billed += written["billing"]["billable_logical_bytes_written"].as_u64().unwrap();
+        post(&resend, CASE, ROWS).await;
+    }
+    cluster.node(0).terminate().await;
+    let usage = records(&tool(&cluster, "usage --json").await.ok().stdout);
+    let expected = json!({"writes": 4, "bytes_written": billed});
+    assert_eq!(having(&usage, expected).len(), 1, "{usage:#?}");
+}

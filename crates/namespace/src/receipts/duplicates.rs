@@ -20,7 +20,7 @@
 //! While the receipts have a [gap](Receipt::gap), any resend may be that of a forgotten attempt, and so
 //! is ambiguous too. A first attempt is applied, since a deleted namespace must be loaded again.
 
-use freshet_model::{Error, WriteOutcome};
+use freshet_model::{Error, Id, WriteOutcome};
 use freshet_storage::age::Age;
 use freshet_storage::receipts::encrypted_answers::{alias, decrypt};
 use freshet_storage::receipts::{Effect, KeptAnswer, Kind, Receipt, Refusal, RequestHash};
@@ -179,14 +179,38 @@ impl Verdict {
     }
 }
 
-/// What to file the receipt under, if an attempt that `arrived` then has changed nothing, and gets `answer`.
-pub(crate) fn filed_as(
+/// As [`Verdict::check_applies`], for a write of the rows with these `ids`.
+pub(crate) fn check_writes<'a>(
     table: &ReceiptTable,
+    identity: Identity,
+    verdict: &Verdict,
+    ids: impl Iterator<Item = &'a Id>,
+) -> Result<(), Error> {
+    match (verdict, identity) {
+        (Verdict::Repeated, Identity::Anonymous { request, .. })
+            if table.last_changes.refusals.may_write(request, ids) =>
+        {
+            Ok(())
+        }
+        _ => verdict.check_applies(),
+    }
+}
+
+/// What to file the receipt under, if an attempt that `arrived` then has changed nothing, and gets `answer`.
+/// It also keeps the [refusals](super::refusals) up to date.
+pub(crate) fn filed_as(
+    table: &mut ReceiptTable,
     (identity, arrived): (Identity, Age),
     verdict: &Verdict,
     answer: &Answer,
 ) -> Identity {
     let Identity::Anonymous { request, reach } = identity else { return identity };
+    let is_first = *verdict == Verdict::Apply;
+    match answer.as_ref().map_err(Refusal::of) {
+        Ok(_) => table.last_changes.refusals.forget(request),
+        Err(Some(_)) => table.last_changes.refusals.note(request, is_first, arrived),
+        Err(None) => {}
+    }
     // The answer may have been drawn from the state before a change that its receipt would follow.
     let is_outdated = table.last_changes.any_since(reach, arrived)
         || *verdict == Verdict::Repeated && answer.is_err();

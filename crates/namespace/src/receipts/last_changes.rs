@@ -2,10 +2,12 @@
 //!
 //! None of this is stored. A new owner takes everything to have changed since each receipt that it inherits.
 
+use freshet_model::Id;
 use freshet_storage::age::Age;
 use freshet_storage::receipts::RequestHash;
 
 use super::identity::Reach;
+use super::refusals::Refusals;
 
 #[derive(Default)]
 pub(crate) struct LastChanges {
@@ -15,17 +17,30 @@ pub(crate) struct LastChanges {
     pub unknown_until: Option<Age>,
     /// The request that made the very last change, if it may be applied twice in a row.
     repeatable: Option<RequestHash>,
+    pub refusals: Refusals,
 }
 
 impl LastChanges {
     pub fn note(&mut self, reach: Reach, repeatable: Option<RequestHash>, now: Age) {
         if reach != Reach::Settings {
-            self.contents = Some(now);
+            (self.contents, self.refusals) = (Some(now), Refusals::default());
         }
         if reach != Reach::Contents {
             self.settings = Some(now);
         }
         self.repeatable = repeatable;
+    }
+
+    /// The same, for a change of nothing but these rows.
+    pub fn note_rows<'a>(
+        &mut self,
+        ids: impl ExactSizeIterator<Item = &'a Id>,
+        repeatable: Option<RequestHash>,
+        now: Age,
+    ) {
+        (self.contents, self.repeatable) = (Some(now), repeatable);
+        repeatable.into_iter().for_each(|request| self.refusals.forget(request));
+        self.refusals.note_rows(ids, now);
     }
 
     pub fn is_repeatable(&self, request: RequestHash) -> bool {

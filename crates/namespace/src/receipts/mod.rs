@@ -11,4 +11,5 @@ pub(crate) mod identity;
 pub(crate) mod inherited;
 pub(crate) mod last_changes;
 pub(crate) mod presence;
+mod refusals;
 pub(crate) mod table;

@@ -126,7 +126,7 @@ impl ReceiptTable {
     /// About the memory that it takes.
     pub fn bytes(&self) -> u64 {
         let bytes = |span: &Span| (span.key_bytes + span.counts.len() * COUNT_BYTES) as u64;
-        self.spans.values().map(bytes).sum()
+        self.spans.values().map(bytes).sum::<u64>() + self.last_changes.refusals.bytes()
     }
 
     /// Receipts may come in any order, but one with an answer must come before its outline.
@@ -168,6 +168,7 @@ impl ReceiptTable {
 
     /// Frees the spans whose receipts have all expired.
     pub fn expire(&mut self, now: Age) {
+        self.last_changes.refusals.expire(|refused| refused + self.window <= now);
         while self.spans.first_key_value().is_some_and(|(end, _)| self.is_expired(*end, now)) {
             self.spans.pop_first();
         }

@@ -158,3 +158,25 @@ fn the_twin_of_a_refused_change_is_refused_behind_a_proxy_that_leaves_no_sign() 
         },
     );
 }
+
+#[test]
+fn a_refused_write_can_be_repeated_unless_its_own_rows_have_changed() {
+    tell(
+        |_| {},
+        async |client| {
+            let (own, other) = (upsert(client, [1], 5), upsert(client, [3], 5));
+            apply_plain(client, &upsert(client, [1, 2], 0)).await;
+            apply_plain(client, &Operation::SetReadOnly(true)).await;
+            for write in [&own, &other] {
+                assert_eq!(apply_plain(client, write).await, Answer::ReadOnly);
+            }
+            apply_plain(client, &Operation::SetReadOnly(false)).await;
+            apply_plain(client, &remove(1)).await;
+            assert_eq!(send_plain(client, &own).await, REPEATED);
+            apply_plain(client, &other).await;
+            assert_eq!(ids(client).await, Some(vec![2, 3]));
+            apply_plain(client, &remove(3)).await;
+            assert_eq!(send_plain(client, &other).await, REPEATED);
+        },
+    );
+}

@@ -28,8 +28,8 @@ use crate::owner::saved_receipts::{Salvage, load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
 use crate::put_budget::{Hold, Pace};
 use crate::receipts::descriptions;
-use crate::receipts::duplicates::{Answer, Verdict, filed_as, judge};
-use crate::receipts::identity::Identity;
+use crate::receipts::duplicates::{Answer, Verdict, check_writes, filed_as, judge};
+use crate::receipts::identity::{Identity, Reach};
 use crate::receipts::presence::Presence;
 use crate::receipts::table::{self as receipt_table, SPANS_PER_WINDOW};
 
@@ -253,9 +253,11 @@ impl GroupCommit {
             Identity::Anonymous { request, .. } => {
                 let last =
                     receipts.dated(request, self.tenure.age()).map(|(_, (issued, _))| issued).max();
-                if last.is_some()
-                    && presence.is_proxied
-                    && !receipts.last_changes.is_repeatable(request)
+                // A hold that refused it may have been lifted, and no probe would show that it is late.
+                let (changes, is_proxied) = (&receipts.last_changes, presence.is_proxied);
+                if is_proxied
+                    && last.is_some_and(|it| changes.any_since(Reach::Settings, it))
+                    && !changes.is_repeatable(request)
                 {
                     return Err(Error::Repeated);
                 }
@@ -298,18 +300,21 @@ impl GroupCommit {
                     self.sequencer.record_start(submission.identity, self.tenure.age())
                 }));
             }
-            Content::Write(write) => match self.prepare(write, &verdict, reply).await {
-                Ok(Prepared::Later) => return None,
-                Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
-                Ok(Prepared::Change(schema, resolved)) => {
-                    let candidate = Candidate { schema, resolved, identity: submission.identity };
-                    match self.admit(candidate, submission, reply) {
-                        Ok(outcome) => return Some(Ok(outcome)),
-                        refusal => refusal,
+            Content::Write(write) => {
+                match self.prepare((write, submission.identity), &verdict, reply).await {
+                    Ok(Prepared::Later) => return None,
+                    Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
+                    Ok(Prepared::Change(schema, resolved)) => {
+                        let candidate =
+                            Candidate { schema, resolved, identity: submission.identity };
+                        match self.admit(candidate, submission, reply) {
+                            Ok(outcome) => return Some(Ok(outcome)),
+                            refusal => refusal,
+                        }
                     }
+                    Err(error) => Err(error),
                 }
-                Err(error) => Err(error),
-            },
+            }
         };
         let answer = match unchanged {
             // That is true whichever attempt deleted it, and nothing is left of any other change.
@@ -321,7 +326,7 @@ impl GroupCommit {
         let (tenure, now) = (&self.tenure, self.tenure.context.host.now());
         let time = (now, tenure.clock.age_at(now));
         let attempt = (submission.identity, tenure.clock.age_at(submission.arrived));
-        let identity = filed_as(&self.sequencer.receipts, attempt, &verdict, &answer);
+        let identity = filed_as(&mut self.sequencer.receipts, attempt, &verdict, &answer);
         // A hold can be lifted and deleted while its customer's key is revoked, and so without its log.
         if matches!(submission.content, Content::Unchanged(_, Target::Head))
             && self.sequencer.schema().as_ref().is_some_and(|it| it.encryption.is_some())
@@ -343,7 +348,7 @@ impl GroupCommit {
     /// Works out what a write would do if it came next.
     async fn prepare(
         &mut self,
-        write: &Write,
+        (write, identity): (&Write, Identity),
         verdict: &Verdict,
         reply: &mut Reply,
     ) -> Result<Prepared, Error> {
@@ -361,7 +366,7 @@ impl GroupCommit {
         let Some(batch) = batch else { return Ok(Prepared::Unchanged(request.empty_outcome())) };
         let is_ambiguous = *verdict != Verdict::Apply;
         if !sequencer.has_schema(Some(&batch.schema)) {
-            verdict.check_applies()?;
+            check_writes(&sequencer.receipts, identity, verdict, std::iter::empty())?;
         }
         let (committed, applied) =
             tenure.replica.read(|state| (state.documents.snapshot().cloned(), state.end))?;
@@ -380,7 +385,10 @@ impl GroupCommit {
             Some(resolved) if is_ambiguous && resolved.writes.is_empty() => {
                 Ok(Prepared::Unchanged(resolved.outcome.repeated()))
             }
-            Some(resolved) => verdict.check_applies().map(|()| Prepared::Change(schema, resolved)),
+            Some(resolved) => {
+                check_writes(&sequencer.receipts, identity, verdict, resolved.writes.keys())?;
+                Ok(Prepared::Change(schema, resolved))
+            }
         }
     }
 

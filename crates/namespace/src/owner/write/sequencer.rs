@@ -141,10 +141,16 @@ impl Sequencer {
         self.group.reserved_bytes += bytes;
         self.group.null_bytes += null_bytes;
         self.group.schema_changed |= schema_changed;
+        let (last_changes, repeatable) =
+            (&mut self.receipts.last_changes, identity.repeatable(false));
+        if schema_changed {
+            last_changes.note(Reach::Contents, repeatable, age);
+        } else if is_change {
+            last_changes.note_rows(writes.keys(), repeatable, age);
+        }
         Arc::make_mut(&mut self.group.writes).extend(writes);
         self.schema = Some(schema);
         if is_change {
-            self.receipts.last_changes.note(Reach::Contents, identity.repeatable(false), age);
             self.add_receipt(identity, issue_for_first_attempt(identity, age));
         }
         self.add_receipt(identity, issue(identity, Ok(&outcome), is_change, age));
