@@ -28,7 +28,7 @@ Reading the SDKs showed that both put `Prefer: respond-async` on every request, 
 That fetch has retries of its own, and the request is never sent again. So one mechanism gives any call a key, through any proxy, and the owner sees an ordinary keyed change.
 
 Only a first attempt is deferred, since only then is it known that the call has applied nothing. The planted bug `defer-a-resend` shows what happens otherwise.
-The SDK for Go sends the same header, but by reading it fetches inside its loop of retries, and may send the request again after a failed fetch. So only Python and TypeScript, which are tested, get a 202.
+The SDKs for Go, Java, Ruby and C# send the same header, and [do the same](bugs/transport_copies_deletion.md#fix).
 
 ### Where the body waits
 

@@ -1,10 +1,8 @@
 # A frozen node passed on the write that it held, which undid later acknowledged writes
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost data
-- **Workaround:** Resend it under an `Idempotency-Key` until it is answered.
-- **Test:** `a_resent_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran`; `a_write_that_a_frozen_router_held_is_dropped`, `a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace`, `a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped`, `a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it`, `a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_with_it`, `a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it` in `testing/simulation/tests/scenarios/clocks.rs`
-- **Left:** A router that is frozen with its clock, and wakes before it has been evicted, can still pass on a write that it held if, in the second before, it heard from no node whose clock ran on. If that write was resent, a receipt or a probe stops it. If it never was, or has no header and a proxy keeps its connection open, it takes effect late. `an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran` is expected to fail.
+- **Test:** `an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran`, `a_resent_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran`; `a_write_that_a_frozen_router_held_is_dropped`, `a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace`, `a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped`, `a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it`, `a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_with_it`, `a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it` in `testing/simulation/tests/scenarios/clocks.rs`
 
 ## How it showed
 
@@ -31,18 +29,19 @@ The case that first showed the bug passes.
 Only the owner's clock is sure to have run, if a later write was acknowledged, and a router cannot know the owner before it has the request. So each node also reads the clock of every other node,
 up to the next 64 in the roster, at least every 0.8 s. In a larger cluster, the owner's may be missing, which matters only if all those 64 freeze with the router.
 
-**What is left is [a late attempt](plain_resend.md) that looks like a new write.** Take a router that a partition has kept from every running clock. In one run it is frozen with a write in hand, and the partition heals
+**What clocks cannot show is [a late attempt](plain_resend.md) that looks like a new write.** Take a router that a partition has kept from every running clock. In one run it is frozen with a write in hand, and the partition heals
 before it wakes. In another it is never frozen, but its clock loses as much time over the whole partition, which is allowed, and a new write comes just as that heals. The router sees the same messages at the same times of its own clock, and the owner sees the same silence.
 Only the first write must be dropped. Its client's hang-up would show that, but the network can hold a hang-up for as long as it likes. To refuse both, a router would have to refuse every change on each connection that is older
 than its first contact with the owner, and so would fail writes whenever a node joins or restarts. The same client would still lose to a network that delays its request until the router has woken.
 
 The owner now has the router [probe that connection](../deferrals-and-probes.md) if it has answered the same bytes. That rests on the owner's clock alone, so it stops the case that first showed the bug however the router was frozen.
-A write that was never resent looks new to the owner, and only probing every write, at up to 40 ms each, would stop it. The test that still fails has such a write, whose client is even still waiting.
+A write that was never resent looks new to the owner. So a router also says when its unbroken readings of the owner's clock began, if the connection is older and that was in the last ten seconds. The owner then has the connection probed.
+A write that passes still has a client waiting, and so is concurrent with the writes before it. If that client is a proxy whose own client has gone, it is like any other [attempt that was never resent](plain_resend.md).
 
 ## Cost
 
 No request, but for a claim's read of the roster, which runs beside its swap. A node without a lease that was evicted refuses changes until it has rejoined,
-and once on each connection that is older. Without a lease, each change that is passed on takes one more call between peers. Attempts and replies to pings have a new field.
+and once on each connection that is older. Without a lease, each change that is passed on takes one more call between peers. Attempts and replies to pings have a new field. After a break in the readings, a change waits up to 40 ms for its probe.
 Each node without a lease also makes up to 2.5 calls a second to each of up to 64 others, and so keeps a connection to each.
 
 ## Attempts to break it

@@ -1,10 +1,10 @@
-# The asynchronous Python SDK cannot delete one name twice in five minutes without a key
+# An old SDK cannot delete one name twice in five minutes without a key
 
 - **Status:** partly fixed
 - **Harm:** lost service
 - **Workaround:** Upgrade the SDK, or send a key.
 - **Test:** `test_without_keys_a_name_can_be_used_and_deleted_twice` in `tests/clients/resends/test_copied_deletions.py`; `test_a_loader_can_clear_and_fill_a_namespace_again_and_again` in `tests/clients/resends/test_repeats.py`
-- **Left:** With an SDK that does not send `Prefer: respond-async`, such as 1.21, or until `format-5` is on, `AsyncTurbopuffer`'s second deletion of a name in five minutes raises an error and deletes nothing. It works with an `Idempotency-Key`. `test_an_old_sdk_can_use_and_delete_a_name_twice` is expected to fail.
+- **Left:** With an SDK that does not send `Prefer: respond-async`, such as 1.21, or until `format-5` is on, the second deletion of a name in five minutes raises an error and deletes nothing. It works with an `Idempotency-Key`. `test_an_old_sdk_can_use_and_delete_a_name_twice` is expected to fail.
 
 ## How it showed
 

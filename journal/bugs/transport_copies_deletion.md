@@ -3,8 +3,8 @@
 - **Status:** partly fixed
 - **Harm:** lost data
 - **Workaround:** Send an `Idempotency-Key`.
-- **Test:** `test_a_deletion_through_urllib3_spares_the_next_namespace` in `tests/clients/resends/test_copied_deletions.py`; `a_transports_copy_of_a_resent_deletion_takes_no_later_namespace` in `testing/simulation/tests/scenarios/deferrals.rs`
-- **Left:** A deletion that is not deferred, and that `Urllib3Transport` or a proxy sends twice, can delete a namespace which was created again meanwhile. That concerns the synchronous Python SDK 1.21, the SDKs for other languages than Python and TypeScript, and clusters without `format-5`. So can any other change of an SDK but TypeScript's undo a later one, if a proxy sends it twice. An `Idempotency-Key` closes both. `test_an_old_sdks_deletion_through_urllib3_spares_the_next_namespace` is expected to fail.
+- **Test:** `test_a_deletion_through_urllib3_spares_the_next_namespace` in `tests/clients/resends/test_copied_deletions.py`; `every_current_sdk_can_clear_a_name_again_and_no_copy_of_its_request_does`, `a_transports_copy_of_a_resent_deletion_takes_no_later_namespace` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Left:** No deletion takes effect twice. But a proxy that is set to resend a POST, which HTTP forbids, can still have another change applied twice, unless that comes from Bun, Deno, a browser or an old SDK for Java. `a_write_that_a_proxy_sends_again_after_a_lost_reply_takes_effect_once` is expected to fail.
 
 ## How it showed
 
@@ -17,14 +17,19 @@ The copy has the same retry count, and the SDK's headers do not say which transp
 ## What was tried
 
 A redirect that gives each attempt a key was built for the asynchronous client. It failed because that transport reads a request's body in a way that no redirected request allows, and this one reads it in the same way.
-The refusal that protects the asynchronous client would protect this one too, but only by refusing every synchronous client's second deletion of a name as well. That was not done.
 
 ## Fix
 
 A deletion's first attempt is [deferred](../deferrals-and-probes.md). Each copy of the DELETE gets a token of its own and deletes nothing. The SDK fetches only one, and copies of that fetch share its key.
 If the first attempt never arrives, the resend is not deferred, and its copy is told that the outcome is unknown.
 
-The fix for old SDKs that [was weighed](second_deletion_told_unknown.md#fix) is not safe.
+So is the copy of any other deletion that is not deferred. The SDKs for Go, Java, Ruby and C# are now deferred as Python's is. Go's was thought to send a request again after a failed fetch, but no release does. Those for Go and Ruby were run, and the other two were read.
+
+A node receives the same from a proxy's resend of a write as from a new call. Only deferring every write tells them apart. [That was built](runtime_copies_a_write.md#what-failed) for TypeScript, and is kept only for runtimes that need it: a large write then fails with the node that holds it.
+
+## Cost
+
+A client that sends a count but fetches nothing, such as the Python SDK 1.21, needs a key to delete one name twice in five minutes.
 
 ## Attempts to break it
 

@@ -62,7 +62,6 @@ impl Authorized {
             is_token_old: false,
             starts: None,
             may_be_copied: false,
-            may_be_resent: false,
             probes: None,
             step: None,
             lists_ids: self.lists_ids,

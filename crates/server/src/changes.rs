@@ -67,7 +67,8 @@ impl Changes<'_> {
         body_bytes: Option<u64>,
     ) -> bool {
         body_bytes.is_some_and(|bytes| bytes <= MAX_CARRIED_BYTES as u64)
-            && authorized.change().is_some_and(|it| self.deferrals.is_allowed(it, &head.headers))
+            && authorized.changes_state()
+            && self.deferrals.is_allowed(&head.headers)
     }
 
     /// What to tell a request that was turned away before it was served.
@@ -96,11 +97,10 @@ impl Changes<'_> {
         let (deferrals, operation, headers) = (self.deferrals, request.operation, &head.headers);
         if let Some(token) = token {
             request.may_be_copied = identity::may_have_been_copied(operation, headers);
-            request.may_be_resent = identity::resends_after_fetch(headers);
             return Box::pin(self.fetch(request, token, (arrival, sender))).await;
         }
         request.may_be_copied = identity::may_be_copied(operation, headers);
-        let can_defer = deferrals.is_allowed(operation, headers);
+        let can_defer = deferrals.is_allowed(headers);
         if can_defer && let Some(cause) = Box::pin(self.cause_to_defer(&request, head)).await {
             match deferrals.defer(&request, head, cause) {
                 Some(accepted) => return accepted,
@@ -166,7 +166,9 @@ impl Changes<'_> {
         for passed in 0..=MAX_PROBES {
             request.probes = match sender {
                 Some(sender) => Some(Probes { readings: sender.readings(), passed, ..known }),
-                None => known.can_defer.then(Probes::by_deferral_alone),
+                // There is no connection to probe.
+                None => (known.can_defer || known.is_proxied)
+                    .then(|| Probes { passed: MAX_PROBES, ..known.clone() }),
             };
             let reply = self.router.route(request, arrival).await;
             let (Resend::AfterProbe(reading), Some(sender)) = (reply.resend, sender) else {
@@ -186,7 +188,7 @@ impl Changes<'_> {
     fn defer_refusal(self, request: &Request, head: &Head, reply: Reply) -> Reply {
         let cause = match reply.resend {
             Resend::Unstated | Resend::AfterProbe(_) => return reply,
-            _ if reply.is_final || !self.deferrals.is_allowed(request.operation, &head.headers) => {
+            _ if reply.is_final || !self.deferrals.is_allowed(&head.headers) => {
                 return reply;
             }
             Resend::Overtaken => Cause::MayBeDuplicate,

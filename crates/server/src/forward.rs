@@ -44,9 +44,6 @@ pub(crate) struct Request {
     /// Whether its client's transport may send it twice, with the same count.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) may_be_copied: bool,
-    /// Whether its client may send a deferred change again, without the token.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) may_be_resent: bool,
     /// Set for a change whose router can probe its client's connection.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) probes: Option<Probes>,
@@ -79,7 +76,6 @@ impl Request {
             starts: None,
             retry_count: None,
             may_be_copied: false,
-            may_be_resent: false,
             probes: None,
             step: None,
             lists_ids: false,

@@ -22,10 +22,8 @@ const ASYNC: HeaderName = HeaderName::from_static("x-stainless-async");
 const PREFER: HeaderName = HeaderName::from_static("prefer");
 const VERSION: HeaderName = HeaderName::from_static("x-stainless-package-version");
 const LANGUAGE: HeaderName = HeaderName::from_static("x-stainless-lang");
-/// Any change of these may be deferred.
-const FETCHING_SDKS: [&str; 2] = ["python", "js"];
-/// These fetch answers too. Only their deletions are deferred, since nothing else of theirs is sent twice.
-const OTHER_FETCHING_SDKS: [&str; 4] = ["go", "java", "ruby", "csharp"];
+/// None of these sends a change again after a 202, even if the fetch fails.
+const FETCHING_SDKS: [&str; 6] = ["python", "js", "go", "java", "ruby", "csharp"];
 /// Until this release, the SDK for Java left the resends of its HTTP library on.
 const FIRST_SAFE_JAVA_SDK: (u32, u32) = (1, 13);
 const RUNTIME: HeaderName = HeaderName::from_static("x-stainless-runtime");
@@ -63,15 +61,9 @@ pub(crate) fn is_first_without_key(headers: &HeaderMap) -> bool {
 }
 
 /// Whether the client would fetch the answer to a [deferred](crate::deferral) change.
-pub(crate) fn fetches_answers(headers: &HeaderMap, is_any_sdk_deferred: bool) -> bool {
-    let is_among = |sdks: &[&str]| sdks.iter().any(|sdk| is_from(headers, sdk));
+pub(crate) fn fetches_answers(headers: &HeaderMap) -> bool {
     headers.get(PREFER).is_some_and(|value| value == RESPOND_ASYNC)
-        && (is_among(&FETCHING_SDKS) || is_any_sdk_deferred && is_among(&OTHER_FETCHING_SDKS))
-}
-
-/// Whether the client fetches inside its loop of retries, and so sends the change again if the fetch fails.
-pub(crate) fn resends_after_fetch(headers: &HeaderMap) -> bool {
-    is_from(headers, "go")
+        && FETCHING_SDKS.iter().any(|sdk| is_from(headers, sdk))
 }
 
 fn is_from(headers: &HeaderMap, language: &str) -> bool {
@@ -145,7 +137,6 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
             origin: if request.was_deferred {
                 KeyOrigin::Deferral {
                     may_be_copied: request.may_be_copied,
-                    may_be_resent: request.may_be_resent,
                     is_old: request.is_token_old,
                 }
             } else {

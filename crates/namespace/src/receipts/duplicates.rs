@@ -62,11 +62,6 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
                 Verdict::Apply if matches!(origin, KeyOrigin::Deferral { is_old: true, .. }) => {
                     Verdict::Ambiguous(Effect::UNKNOWN)
                 }
-                Verdict::Apply
-                    if matches!(origin, KeyOrigin::Deferral { may_be_resent: true, .. }) =>
-                {
-                    judge_count(table.numbered(request, now), 0, false)?
-                }
                 // Its copy may have been applied just before the cluster began to give keys.
                 Verdict::Apply
                     if matches!(origin, KeyOrigin::Deferral { may_be_copied: true, .. }) =>
@@ -261,15 +256,12 @@ pub(crate) fn issue(
 }
 
 /// What a deferred change leaves besides its own receipt, by which a late copy of its first attempt is known
-/// for a repeat, and a resend without the key for ambiguous.
+/// for a repeat.
 pub(crate) fn issue_for_first_attempt(identity: Identity, now: Age) -> Option<Receipt> {
-    let Identity::Keyed { request, origin: KeyOrigin::Deferral { may_be_resent, .. }, .. } =
-        identity
-    else {
+    let Identity::Keyed { request, origin: KeyOrigin::Deferral { .. }, .. } = identity else {
         return None;
     };
-    let effect = may_be_resent.then_some(Effect::UNKNOWN);
-    Some(Receipt { issued: now, kind: Kind::Numbered { request, retry_count: 0, effect } })
+    Some(Receipt { issued: now, kind: Kind::Numbered { request, retry_count: 0, effect: None } })
 }
 
 #[cfg(test)]

@@ -62,8 +62,6 @@ pub enum KeyOrigin {
     Deferral {
         /// Whether the client's transport may have sent that attempt twice.
         may_be_copied: bool,
-        /// Whether the client may go on to a higher count, if it fails to fetch the answer.
-        may_be_resent: bool,
         /// Whether that was so long ago that the key's receipt may have ended.
         is_old: bool,
     },

@@ -46,13 +46,6 @@ pub struct Probes {
     pub is_proxied: bool,
 }
 
-impl Probes {
-    /// For a change that can be deferred, but has no connection to probe.
-    pub fn by_deferral_alone() -> Self {
-        Self { passed: MAX_PROBES, can_defer: true, ..Self::default() }
-    }
-}
-
 /// The same, by this node's clock.
 #[derive(Clone, Copy, Debug)]
 pub struct Presence {

@@ -68,12 +68,9 @@ impl Deferrals {
     }
 
     /// Whether a change with these headers may be deferred.
-    pub(crate) fn is_allowed(&self, operation: Operation, headers: &HeaderMap) -> bool {
-        // An earlier owner would not guard against a resend after the fetch.
-        let is_any_sdk_deferred =
-            operation == Operation::Delete && self.cluster.view().roster.all_have(FORMAT_7);
+    pub(crate) fn is_allowed(&self, headers: &HeaderMap) -> bool {
         identity::is_first_without_key(headers)
-            && identity::fetches_answers(headers, is_any_sdk_deferred)
+            && identity::fetches_answers(headers)
             && self.is_on()
     }
 

@@ -398,8 +398,7 @@ impl Router {
     ) -> Outcome {
         let host = &self.owner.host;
         let (now, trusts_clocks) = (host.now(), self.owner.cluster.has_lease());
-        let is_local = view.me == Some(target.node);
-        let may_be_held = !is_local && request.operation.changes_state();
+        let may_be_held = view.me != Some(target.node) && request.operation.changes_state();
         let attempt = Attempt {
             may_claim: target.may_claim,
             known_replicas: target.known_replicas,
@@ -414,6 +413,7 @@ impl Router {
         };
         let overrun = if request.operation.searches() { QUERY_OVERRUN } else { LONG_OVERRUN };
         let limit = progress.deadline + overrun;
+        let is_local = view.me == Some(target.node);
         let cluster = &self.owner.cluster;
         let way = (!is_local).then(|| cluster.way_to(target.node));
         let change_held_since = request.operation.changes_state().then_some(progress.connected);

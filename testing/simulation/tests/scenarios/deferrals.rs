@@ -347,27 +347,6 @@ fn an_sdk_that_resolves_addresses_from_its_base_url_gets_one_that_stays_under_it
 }
 
 #[test]
-fn a_deletion_that_is_resent_after_its_fetch_takes_effect_once_whichever_arrives_first() {
-    for is_fetch_late in [false, true] {
-        tell(
-            |_| {},
-            async |client| {
-                let location = location(delete(client, "go", 0).await);
-                for (is_resend, status) in [(is_fetch_late, 200), (!is_fetch_late, 503)] {
-                    change(client, upsert(client, [1], 0)).await;
-                    let request = match is_resend {
-                        true => from_sdk(Request::delete(PATH), "go", 1),
-                        false => from_sdk(Request::get(&location), "go", 0),
-                    };
-                    assert_eq!(send(client, 0, request, &Value::Null).await.status(), status);
-                }
-                assert_eq!(ids(client).await, Some(vec![1]));
-            },
-        );
-    }
-}
-
-#[test]
 fn every_current_sdk_can_clear_a_name_again_and_no_copy_of_its_request_does() {
     tell(
         |_| {},

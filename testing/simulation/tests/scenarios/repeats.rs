@@ -152,7 +152,7 @@ fn the_twin_of_a_refused_change_is_refused_behind_a_proxy_that_leaves_no_sign() 
         |_| {},
         async |client| {
             assert!(
-                !is_refused_twin_applied(client, "host").await,
+                !is_refused_twin_applied(client, "x-other").await,
                 "known bug refused_twin_is_applied"
             );
         },
