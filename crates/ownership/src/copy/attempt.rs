@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_host::Elapsed;
 use freshet_model::{
     Affected, CopyKind, CopyRequest, Error, LifeId, Properties, Schema, WriteOutcome,
 };
@@ -43,7 +44,9 @@ pub(crate) async fn copy(
     request: &CopyRequest,
     identity: Identity,
 ) -> Result<WriteOutcome, Failure> {
-    Attempt::begin(registry, local, (call, request), identity).await?.run().await
+    let mut attempt = Attempt::begin(registry, local, (call, request), identity).await?;
+    attempt.renew_token().await?;
+    attempt.run().await
 }
 
 /// One attempt at a copy, on the destination's owner.
@@ -92,9 +95,24 @@ impl<'a> Attempt<'a> {
         Ok(Self { registry, owned, local, call, request, identity, may_begin: true, refusal: None })
     }
 
+    /// An old token applies nothing, since its receipt may have ended. But one whose copy is under way has had none.
+    async fn renew_token(&mut self) -> Result<(), Error> {
+        let identity = self.identity;
+        if let Identity::Keyed {
+            origin: KeyOrigin::Deferral { is_old: is_old @ true, .. }, ..
+        } = &mut self.identity
+        {
+            let (host, turn) = (&self.registry.context.host, self.owned.incoming_copy.take_turn());
+            let turn =
+                host.until(self.call.deadline + STAGING_OVERRUN, turn).await.map_err(is_running)?;
+            let id = self.owned.owner.copy_id(identity).await;
+            *is_old = turn.life.as_ref().is_none_or(|(_, begun)| Some(begun) != id.as_ref());
+        }
+        Ok(())
+    }
+
     pub async fn run(&self) -> Result<WriteOutcome, Failure> {
         let (host, deadline) = (&self.registry.context.host, self.call.deadline + STAGING_OVERRUN);
-        let is_running = |_| unavailable("the copy is still running; send it again to finish it");
         let staged = match host.until(deadline, self.begin_staging()).await.map_err(is_running)? {
             Ok(Staging::Repeat(outcome)) => return Ok(outcome.repeated()),
             Ok(Staging::Complete(turn)) => Ok(turn),
@@ -326,6 +344,10 @@ impl<'a> Attempt<'a> {
         let deadline = self.call.deadline.max(self.registry.context.host.now() + SWAP_LIMIT);
         Call { deadline, ..self.call.clone() }
     }
+}
+
+fn is_running(_: Elapsed) -> Error {
+    unavailable("the copy is still running; send it again to finish it")
 }
 
 /// Stages the snapshot in `progress`, and keeps it for another try if that may succeed.

@@ -21,6 +21,7 @@ use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::audit_headers::REQUEST_ID;
 use crate::endpoint::Operation;
 use crate::keys::Grant;
 
@@ -76,10 +77,12 @@ impl Token {
             || self.api_key == grant.id.map(|id| id.to_string())
     }
 
-    /// The `head` of a fetch, with the headers that its change had. `None` if there were none.
+    /// The `head` of a fetch, with the headers that its change had, but for an id of its own.
+    /// `None` if there were none.
     pub(crate) fn complete(&self, head: &Head) -> Option<Box<Head>> {
         let mut head = Box::new((!self.headers.is_empty()).then(|| head.clone())?);
-        for (name, value) in &self.headers {
+        let has_id = head.headers.contains_key(REQUEST_ID);
+        for (name, value) in self.headers.iter().filter(|it| !has_id || REQUEST_ID != *it.0) {
             head.headers
                 .insert(name.parse::<HeaderName>().ok()?, HeaderValue::from_bytes(value).ok()?);
         }

@@ -401,3 +401,46 @@ fn a_write_that_a_proxy_sends_again_after_a_lost_reply_takes_effect_once() {
         },
     );
 }
+
+#[test]
+fn a_fetch_is_answered_with_its_own_request_id_if_it_has_one() {
+    tell(
+        |_| {},
+        async |client| {
+            let request =
+                from_sdk(Request::delete(PATH), "python", 0).header("x-request-id", "one");
+            let location = location(send(client, 0, request, &Value::Null).await);
+            for (header, id) in [("x-request-id", "two"), ("x-other", "one")] {
+                let fetch = Request::get(&location).header(header, "two");
+                assert_eq!(
+                    send(client, 1, fetch, &Value::Null).await.headers()["x-request-id"],
+                    id
+                );
+            }
+        },
+    );
+}
+
+#[test]
+fn a_deferred_copy_can_outlast_its_token_but_an_old_token_begins_no_other() {
+    tell(adjust, async |client| {
+        let (copy, stall) = Stalled::begin(client, None).await;
+        drop(stall);
+        sleep(ms(120_000)).await;
+        client.perform(NAME, upsert(client, [77], 0)).await;
+        let rows = client.perform(NAME, READ).await;
+        let stall = client.fleet.world.hold_segments(copy.node);
+        let request = from_sdk(Request::post(format!("/v2/namespaces/{}", copy.name)), "js", 0);
+        let location =
+            location(send(client, 0, request, &json!({"copy_from_namespace": NAME})).await);
+        for _ in 0..8 {
+            assert_eq!(fetch(client, 0, &location).await, 503);
+        }
+        drop(stall);
+        assert_eq!(fetch(client, 1, &location).await, 200);
+        assert_eq!(copy.read().await, rows);
+        client.insist(client.unique(), &copy.name, &Operation::Delete).await;
+        sleep(ms(400_000)).await;
+        assert_eq!((fetch(client, 1, &location).await, copy.read().await), (503, Answer::Absent));
+    });
+}
