@@ -44,6 +44,7 @@ use crate::owner::fence::floor_keeper::{FirstFloor, FloorKeeper};
 use crate::owner::live_keys::LiveKeys;
 use crate::owner::renewals::Renewals;
 use crate::owner::spreader::Spreader;
+use crate::receipts::digesting::Digesting;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State, TailEntry};
 
@@ -83,6 +84,7 @@ pub struct Tenure {
     pub(crate) fence: Fence,
     pub(crate) renewals: Renewals,
     pub(super) spreader: Spreader,
+    pub(crate) digesting: Digesting,
     /// Until the earlier owners' receipts are loaded.
     pub(crate) early_receipts: Mutex<Option<EarlyReceipts>>,
     /// The generation of the last head that was sent to the bucket.
@@ -147,6 +149,7 @@ impl Tenure {
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(age, now),
             renewals: Renewals::new(&saved.head.copies, age),
+            digesting: Digesting::default(),
             early_receipts: Mutex::default(),
             feed: Feed::new(replica.clone(), &saved.head, handed_over_at),
             sent_generation: AtomicU64::new(saved.head.generation.0),
