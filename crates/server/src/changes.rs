@@ -1,5 +1,6 @@
 //! What a node does around the routing of a change, so that its owner can tell a new call from a duplicate.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +21,7 @@ use crate::sender::Sender;
 
 /// Time for TCP to send a lost probe again several times.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long the fetch of a token that [waits](Token::waits) does so for room.
+/// How long a body waits for room to be held, and a token that [waits](Token::waits) for room to be applied.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 const LEAST_PAUSE: Duration = Duration::from_millis(250);
 
@@ -49,9 +50,14 @@ impl Changes<'_> {
             Some(token) => token.waits,
             None => !can_defer && identity::is_first_without_key(&head.headers),
         };
+        let is_deferred_untried = |change| match cause_to_defer_untried(change, head) {
+            _ if authorized.token.is_some() => false,
+            Some(Cause::MayBeDuplicate) => self.deferrals.is_allowed(&head.headers),
+            cause => cause.is_some() && can_defer,
+        };
         match authorized.change() {
             // The fetch is counted instead.
-            Some(change) if can_defer && cause_to_defer_untried(change, head).is_some() => Ok(()),
+            Some(change) if is_deferred_untried(change) => Ok(()),
             Some(_) if waits => {
                 Box::pin(usage.wait_to_count_request(host, grant.tenant, rate)).await
             }
@@ -102,7 +108,7 @@ impl Changes<'_> {
         request.may_be_copied = identity::may_be_copied(operation, headers);
         let can_defer = deferrals.is_allowed(headers);
         if can_defer && let Some(cause) = Box::pin(self.cause_to_defer(&request, head)).await {
-            match deferrals.defer(&request, head, cause) {
+            match self.defer_with_room(&request, head, cause, arrival).await {
                 Some(accepted) => return accepted,
                 // Its copy may be deferred, so this must not be applied.
                 None if cause == Cause::MayBeDuplicate => return no_room_to_hold().into(),
@@ -111,8 +117,46 @@ impl Changes<'_> {
         }
         let known =
             Probes { can_defer, is_proxied: identity::is_proxied(head), ..Probes::default() };
-        let reply = self.route(&mut request, known, (arrival, sender)).await;
+        let mut reply = self.route(&mut request, known.clone(), (arrival, sender)).await;
+        if can_defer && reply.resend == Resend::Overtaken {
+            if let Some(accepted) =
+                self.defer_with_room(&request, head, Cause::MayBeDuplicate, arrival).await
+            {
+                // Its fetch is counted instead. Only the room for held bodies bounds such free attempts.
+                let rate = request.grant.as_ref().and_then(|it| it.quotas.max_requests_per_second);
+                if let Some(rate) = rate.filter(|_| request.body.len() > MAX_CARRIED_BYTES) {
+                    self.usage.uncount(request.tenant, rate);
+                }
+                return accepted;
+            }
+            // After a refusal its resend would be ambiguous, so it goes by its count.
+            let known = Probes { can_defer: false, ..known };
+            reply = self.route(&mut request, known, (arrival, sender)).await;
+        }
         self.defer_refusal(&request, head, reply)
+    }
+
+    /// Defers a change, and waits a while if there is no room for its body.
+    async fn defer_with_room(
+        self,
+        request: &Request,
+        head: &Head,
+        cause: Cause,
+        arrival: Arrival,
+    ) -> Option<Reply> {
+        let host = &self.router.owner.host;
+        loop {
+            // Once this node has closed its port, only another could take a fetch.
+            if self.router.is_stopping.load(Relaxed) && !self.deferrals.has_other_node() {
+                return self.deferrals.defer(request, head, Cause::Refusal);
+            }
+            let accepted = self.deferrals.defer(request, head, cause);
+            let has_time = host.now() < arrival.received + WAIT_FOR_ROOM;
+            if accepted.is_some() || cause != Cause::MayBeDuplicate || !has_time {
+                return accepted;
+            }
+            host.sleep(host.jitter(LEAST_PAUSE)).await;
+        }
     }
 
     /// As [`cause_to_defer_untried`], with a look at the body.
@@ -186,15 +230,12 @@ impl Changes<'_> {
 
     /// Defers the change instead, if `reply` invites a resend and the client allows that.
     fn defer_refusal(self, request: &Request, head: &Head, reply: Reply) -> Reply {
-        let cause = match reply.resend {
-            Resend::Unstated | Resend::AfterProbe(_) => return reply,
-            _ if reply.is_final || !self.deferrals.is_allowed(&head.headers) => {
-                return reply;
-            }
-            Resend::Overtaken => Cause::MayBeDuplicate,
-            Resend::Safe => Cause::Refusal,
-        };
-        self.deferrals.defer(request, head, cause).unwrap_or(reply)
+        let invites_resend =
+            matches!(reply.resend, Resend::Safe | Resend::Overtaken) && !reply.is_final;
+        if !invites_resend || !self.deferrals.is_allowed(&head.headers) {
+            return reply;
+        }
+        self.deferrals.defer(request, head, Cause::Refusal).unwrap_or(reply)
     }
 }
 
@@ -207,6 +248,6 @@ fn cause_to_defer_untried(operation: Operation, head: &Head) -> Option<Cause> {
 }
 
 fn no_room_to_hold() -> Error {
-    let reason = "this key has too many changes in flight".into();
+    let reason = "this node cannot hold the change's body just now".into();
     Error::Overloaded { reason, retry_after: Duration::from_secs(1) }
 }

@@ -77,10 +77,11 @@ pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap) -> bool {
 }
 
 /// The same for the first attempt of a deferred change, by the headers of its fetch. That matters only just after
-/// an upgrade, so it is assumed only of the one current SDK whose own transport does it.
+/// an upgrade, so it is assumed only of the clients that do it themselves.
 pub(crate) fn may_have_been_copied(operation: Operation, headers: &HeaderMap) -> bool {
-    operation == Operation::Delete
-        && headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
+    runtime_copies(headers)
+        || operation == Operation::Delete
+            && headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
 }
 
 /// A repackaged SDK may not know its version. But only recent ones state a preference.

@@ -19,6 +19,10 @@ use crate::limits::SMALL_BODY_BYTES;
 pub(super) const HOLD_TIME: Duration = Duration::from_secs(60);
 /// A live SDK fetches at once, and after a failure it does so again within this time.
 const FETCH_TIME: Duration = Duration::from_secs(8);
+/// Ordinary requests cannot make a body give way. So if a tenant's take more than one part in this many of its
+/// memory, an answered one stays only briefly: past an SDK's first retry, but not its last.
+const NEGLIGIBLE_ONE_IN: u64 = 32;
+const BRIEF_HOLD_TIME: Duration = Duration::from_secs(2);
 
 /// How much of a tenant's memory for requests some bodies may take.
 struct Limit {
@@ -79,15 +83,15 @@ impl HeldBodies {
         // A small one may be a slice of its connection's whole buffer.
         let is_small = body.len() <= SMALL_BODY_BYTES;
         let body = if is_small { Bytes::copy_from_slice(body) } else { body.clone() };
-        let (last_used, expiry) = (self.host.now(), self.expire((tenant, id)));
+        let (last_used, expiry) = (self.host.now(), self.expire((tenant, id), HOLD_TIME));
         bodies.insert((tenant, id), Held { body, last_used, is_answered: false, expiry, _memory });
         Some(id)
     }
 
-    fn expire(&self, key: (Tenant, u64)) -> Task<()> {
+    fn expire(&self, key: (Tenant, u64), after: Duration) -> Task<()> {
         let (host, all) = (self.host.clone(), Arc::downgrade(&self.bodies));
         self.host.spawn(async move {
-            host.sleep(HOLD_TIME).await;
+            host.sleep(after).await;
             all.upgrade().map(|all| all.lock().remove(&key));
         })
     }
@@ -96,14 +100,19 @@ impl HeldBodies {
     pub(crate) fn get(&self, tenant: Tenant, id: u64) -> Bytes {
         let mut bodies = self.bodies.lock();
         let Some(held) = bodies.get_mut(&(tenant, id)) else { return Bytes::new() };
-        (held.last_used, held.expiry) = (self.host.now(), self.expire((tenant, id)));
+        (held.last_used, held.expiry) = (self.host.now(), self.expire((tenant, id), HOLD_TIME));
         held.body.clone()
     }
 
     /// Lets it give way to others.
     pub(crate) fn note_answered(&self, tenant: Tenant, id: u64) {
-        if let Some(held) = self.bodies.lock().get_mut(&(tenant, id)) {
-            (held.last_used, held.is_answered) = (self.host.now(), true);
+        let mut bodies = self.bodies.lock();
+        let own = bodies.range((tenant, 0)..=(tenant, u64::MAX));
+        let bytes: u64 = own.map(|(_, held)| held.body.len() as u64).sum();
+        let Some(held) = bodies.get_mut(&(tenant, id)) else { return };
+        (held.last_used, held.is_answered) = (self.host.now(), true);
+        if bytes > self.memory.largest_bytes(Pool::Requests) / NEGLIGIBLE_ONE_IN {
+            held.expiry = self.expire((tenant, id), BRIEF_HOLD_TIME);
         }
     }
 

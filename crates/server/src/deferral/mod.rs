@@ -19,7 +19,7 @@
 mod held;
 mod token;
 
-use freshet_cluster::{Cluster, FORMAT_5, FORMAT_6, FORMAT_7, Service, Standing, Wire};
+use freshet_cluster::{Cluster, FORMAT_5, FORMAT_6, FORMAT_7, Role, Service, Standing, Wire};
 use freshet_governor::{Governor, Tenant};
 use freshet_host::{Host, Instant};
 use freshet_model::{Error, Name};
@@ -65,6 +65,13 @@ impl Deferrals {
     /// Any node may get a fetch, so nothing is deferred until all can read tokens.
     pub(crate) fn is_on(&self) -> bool {
         self.cluster.view().roster.is_on(FORMAT_5)
+    }
+
+    /// Whether some other node is serving, and not stopping.
+    pub(crate) fn has_other_node(&self) -> bool {
+        let view = self.cluster.view();
+        let mut members = view.roster.members.iter();
+        members.any(|it| it.role == Role::Node && it.weight > 0 && Some(it.incarnation) != view.me)
     }
 
     /// Whether a change with these headers may be deferred.

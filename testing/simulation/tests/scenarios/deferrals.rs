@@ -1,6 +1,7 @@
 //! An SDK's deletion, or its first attempt that would be refused, takes effect when its token is fetched.
 
 use bytes::Bytes;
+use freshet_governor::Pool;
 use http::request::Builder;
 use http::{Request, Response};
 use serde_json::{Value, json};
@@ -443,4 +444,60 @@ fn a_deferred_copy_can_outlast_its_token_but_an_old_token_begins_no_other() {
         sleep(ms(400_000)).await;
         assert_eq!((fetch(client, 1, &location).await, copy.read().await), (503, Answer::Absent));
     });
+}
+
+fn from_deno(request: Builder) -> Builder {
+    on_runtime(request, "js", ("deno", "2.9.8"), 0)
+}
+
+/// Its first copy stands for one that a node of an earlier release applied.
+#[test]
+fn a_runtimes_deferred_copy_of_a_write_that_was_not_deferred_is_not_applied() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = json!({"upsert_rows": [{"id": 1}]});
+            assert_eq!(post(client, &write, 0).await.status(), 200);
+            change(client, remove(1)).await;
+            let location = location(send(client, 0, from_deno(Request::post(PATH)), &write).await);
+            let reply = send(client, 0, from_deno(Request::get(location)), &Value::Null).await;
+            assert_eq!((reply.status().as_u16(), ids(client).await), (503, Some(vec![])));
+        },
+    );
+}
+
+#[test]
+fn a_repeat_that_cannot_be_held_is_applied_and_an_answered_body_soon_frees_its_memory() {
+    tell(
+        |plan| plan.settings.request_memory_bytes = 32 << 20,
+        async |client| {
+            let memory = client.fleet.node(0).unwrap().namespaces().memory().clone();
+            let half_bytes = memory.largest_bytes(Pool::Requests) / 2;
+            let large = json!({"unknown": "a".repeat(half_bytes as usize)});
+            let held = location(send(client, 0, from_deno(Request::post(PATH)), &large).await);
+            let write = json!({"upsert_rows": [{"id": 1, "note": "a".repeat(4_000)}]});
+            for _ in 0..2 {
+                assert_eq!(post(client, &write, 0).await.status(), 200);
+                assert_eq!(ids(client).await, Some(vec![1]));
+                change(client, remove(1)).await;
+            }
+            assert_eq!(fetch(client, 0, &held).await, 413);
+            sleep(ms(3_000)).await;
+            assert!(memory.held_bytes(Pool::Requests) < half_bytes / 2);
+        },
+    );
+}
+
+#[test]
+fn a_lone_node_that_stops_awaits_no_fetch_once_its_port_is_closed() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let (fleet, write) = (&client.fleet, json!({"deletes": vec![1; 1_000]}));
+            location(send(client, 0, from_deno(Request::post(PATH)), &write).await);
+            let (began, node) = (fleet.world.now(), fleet.node(0).unwrap());
+            fleet.computer(0).unwrap().host().spawn(async move { node.stop().await }).await;
+            assert!(fleet.world.now() < began + ms(5_000));
+        },
+    );
 }

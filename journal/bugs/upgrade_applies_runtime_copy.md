@@ -1,0 +1,18 @@
+# In an upgrade, a new node applied Bun's copy of a write that an old node had applied
+
+- **Status:** fixed
+- **Harm:** lost data
+- **Found by:** an independent tester of the fixes
+- **Test:** `a_runtimes_deferred_copy_of_a_write_that_was_not_deferred_is_not_applied` in `testing/simulation/tests/scenarios/deferrals.rs`
+
+## How it showed
+
+A connection to an old node broke. Bun sent the write again to a new one, and a deleted row came back.
+
+## Cause
+
+The copy was deferred, and only a deletion's fetch was judged by an earlier count of 0.
+
+## Fix
+
+Every fetch from such a runtime now is. So for five minutes after an upgrade, those runtimes need a key to write back bytes that an old node applied.
