@@ -182,8 +182,10 @@ fn an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_t
             succeed(client, owner, remove(1)).await;
             drop(freezes);
         };
-        let (held, ()) = tokio::join!(client.send_abandoned(router, NAME, &write, None), meanwhile);
-        assert_eq!(held, Attempt::Refused(503));
+        let routers = fleet.addresses().filter(|it| *it != owner && fleet.node(*it).is_some());
+        let attempts = join_all(routers.map(|it| client.send_abandoned(it, NAME, &write, None)));
+        let (held, ()) = tokio::join!(attempts, meanwhile);
+        assert_eq!(held, vec![Attempt::Refused(503); 5]);
         succeed(client, router, upsert(client, [2], 0)).await;
     });
 }

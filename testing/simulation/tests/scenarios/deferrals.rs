@@ -194,11 +194,11 @@ fn a_token_that_is_altered_or_moved_to_another_namespace_does_nothing() {
 }
 
 #[test]
-fn a_resend_is_never_deferred() {
+fn a_resend_is_never_deferred_nor_is_an_sdk_that_might_resend_after_a_fetch() {
     tell(
         |_| {},
         async |client| {
-            for (language, retry_count) in [("go", 1), ("python", 1)] {
+            for (language, retry_count) in [("php", 0), ("go", 1), ("python", 1)] {
                 assert_eq!(delete(client, language, retry_count).await.status(), 404);
             }
         },
