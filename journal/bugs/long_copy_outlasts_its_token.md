@@ -7,7 +7,7 @@
 
 ## How it showed
 
-A copy over a slow link, with 30 retries allowed, failed for good after 386 s. That was seen once.
+A copy over a slow link, with 30 retries allowed, failed for good after 386 s. That was seen once. A tester of the fixes then repeated it (`long_copy_never_ends`).
 
 ## Cause
 
