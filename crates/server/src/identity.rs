@@ -4,7 +4,8 @@ use freshet_host::{Host, Lane};
 use freshet_namespace::{Identity, KeyOrigin, Reach};
 use freshet_storage::receipts::RequestHash;
 use freshet_storage::receipts::encrypted_answers::alias;
-use http::{HeaderMap, HeaderName};
+use http::request::Parts as Head;
+use http::{HeaderMap, HeaderName, Version};
 use sha2::{Digest, Sha256};
 
 use crate::endpoint::Operation;
@@ -21,9 +22,10 @@ const ASYNC: HeaderName = HeaderName::from_static("x-stainless-async");
 const PREFER: HeaderName = HeaderName::from_static("prefer");
 const VERSION: HeaderName = HeaderName::from_static("x-stainless-package-version");
 const LANGUAGE: HeaderName = HeaderName::from_static("x-stainless-lang");
-/// These fetch an answer outside their loop of retries. The SDK for Go does so inside it, and after a
-/// failed fetch may send the change again.
-const FETCHING_SDKS: [&str; 2] = ["python", "js"];
+/// None of these sends a change again after a 202, even if the fetch fails.
+const FETCHING_SDKS: [&str; 6] = ["python", "js", "go", "java", "ruby", "csharp"];
+/// Until this release, the SDK for Java left the resends of its HTTP library on.
+const FIRST_SAFE_JAVA_SDK: (u32, u32) = (1, 13);
 const RUNTIME: HeaderName = HeaderName::from_static("x-stainless-runtime");
 const RUNTIME_VERSION: HeaderName = HeaderName::from_static("x-stainless-runtime-version");
 /// Bun calls itself Node. Its releases up to 1.3, which ended the copying, each give one of these versions.
@@ -58,22 +60,39 @@ pub(crate) fn is_first_without_key(headers: &HeaderMap) -> bool {
     retry_count(headers) == Some(0) && headers.get(IDEMPOTENCY_KEY).is_none_or(|key| key.is_empty())
 }
 
-/// Whether the client would fetch the answer to a [deferred](crate::deferral) change, and never
-/// send that change again.
+/// Whether the client would fetch the answer to a [deferred](crate::deferral) change.
 pub(crate) fn fetches_answers(headers: &HeaderMap) -> bool {
     headers.get(PREFER).is_some_and(|value| value == RESPOND_ASYNC)
-        && headers.get(LANGUAGE).is_some_and(|value| FETCHING_SDKS.iter().any(|sdk| value == sdk))
+        && FETCHING_SDKS.iter().any(|sdk| is_from(headers, sdk))
 }
 
-/// Whether this attempt is taken for one that its transport may send twice, unknown to the SDK's count.
-///
-/// HTTP allows that for any DELETE, but a deletion that is taken so cannot be told from an earlier one
-/// of the same count. So it is assumed only of the asynchronous Python SDK, whose transport does it,
-/// and where a deletion `is_rare`: a resend whose first attempt would have been deferred.
-pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap, is_rare: bool) -> bool {
-    operation == Operation::Delete
-        && (headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
-            || is_rare)
+fn is_from(headers: &HeaderMap, language: &str) -> bool {
+    headers.get(LANGUAGE).is_some_and(|value| value == language)
+}
+
+/// Whether this attempt is taken for one that may be sent twice, unknown to the SDK's count. HTTP lets any
+/// transport or proxy do that to a DELETE.
+pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap) -> bool {
+    operation == Operation::Delete || runtime_copies(headers) || is_old_java_sdk(headers)
+}
+
+/// The same for the first attempt of a deferred change, by the headers of its fetch. That matters only just after
+/// an upgrade, so it is assumed only of the clients that do it themselves.
+pub(crate) fn may_have_been_copied(operation: Operation, headers: &HeaderMap) -> bool {
+    runtime_copies(headers)
+        || operation == Operation::Delete
+            && headers.get(ASYNC).is_some_and(|value| value.as_bytes().starts_with(b"async"))
+}
+
+/// A repackaged SDK may not know its version. But only recent ones state a preference.
+fn is_old_java_sdk(headers: &HeaderMap) -> bool {
+    let version = || {
+        let mut numbers = headers.get(VERSION)?.to_str().ok()?.split('.').map(str::parse);
+        Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
+    };
+    is_from(headers, "java")
+        && !headers.contains_key(PREFER)
+        && version() < Some(FIRST_SAFE_JAVA_SDK)
 }
 
 /// Whether the client's runtime may send any request again when a reused connection breaks, unknown to the SDK.
@@ -85,12 +104,19 @@ pub(crate) fn runtime_copies(headers: &HeaderMap) -> bool {
                 .get(RUNTIME_VERSION)
                 .is_some_and(|value| VERSIONS_OF_BUN.iter().all(|bun| value != bun))
     };
-    headers.get(LANGUAGE).is_some_and(|value| value == "js") && !is_node()
+    is_from(headers, "js") && !is_node()
+}
+
+/// Whether the request shows that a proxy has passed it on. Unless told otherwise, nginx adds no header, but
+/// speaks HTTP/1.0.
+pub(crate) fn is_proxied(head: &Head) -> bool {
+    let signs = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
+    head.version == Version::HTTP_10 || signs.iter().any(|name| head.headers.contains_key(*name))
 }
 
 /// Whether the client appends a relative address to its base URL, and not to that of its request.
 pub(crate) fn resolves_from_base(headers: &HeaderMap) -> bool {
-    headers.get(LANGUAGE).is_some_and(|value| value == "python")
+    is_from(headers, "python")
         && headers.get(VERSION).is_some_and(|value| value.as_bytes().starts_with(b"2.2."))
 }
 
