@@ -304,6 +304,7 @@ impl GroupCommit {
                 Err(error) => Err(error),
             },
         };
+        submission.ticket.note_unchanged();
         let answer = match unchanged {
             // That is true whichever attempt deleted it, and nothing is left of any other change.
             Err(Error::NotFound(name)) if name == self.tenure.name.as_str() => {

@@ -129,10 +129,25 @@ pub(super) struct Reading {
 
 /// Taken by the sequencer to sequence a batch, or by its writer to withdraw it.
 #[derive(Clone, Default)]
-pub(super) struct Ticket(Arc<AtomicBool>);
+pub(super) struct Ticket(Arc<Marks>);
+
+#[derive(Default)]
+struct Marks {
+    is_taken: AtomicBool,
+    changes_nothing: AtomicBool,
+}
 
 impl Ticket {
     pub fn take(&self) -> bool {
-        !self.0.swap(true, Ordering::SeqCst)
+        !self.0.is_taken.swap(true, Ordering::SeqCst)
+    }
+
+    /// The sequencer will not take it, so at most a receipt is left to be saved.
+    pub fn note_unchanged(&self) {
+        self.0.changes_nothing.store(true, Ordering::SeqCst);
+    }
+
+    pub fn changes_nothing(&self) -> bool {
+        self.0.changes_nothing.load(Ordering::SeqCst)
     }
 }

@@ -340,9 +340,21 @@ impl Writer {
             share,
             ticket: ticket.clone(),
         };
-        let (reply, replied) = oneshot::channel();
+        let (reply, mut replied) = oneshot::channel();
         self.enqueue(submission, reply)?;
-        match self.tenure.context.host.until(call.deadline, replied).await {
+        let context = &self.tenure.context;
+        let reply = async {
+            if matches!(identity, Identity::Anonymous { .. }) {
+                match context.cluster.unless_outage(&mut replied).await {
+                    Ok(reply) => return reply,
+                    // Its receipt alone is not worth waiting out an outage for.
+                    Err(outage) if ticket.changes_nothing() => return Ok(Err(outage)),
+                    Err(_) => {}
+                }
+            }
+            (&mut replied).await
+        };
+        match context.host.until(call.deadline, reply).await {
             Ok(Ok(result)) => result.map(Some),
             _ if !ticket.take() => Err(unsettled()),
             Ok(Err(_)) => Ok(None),
