@@ -27,7 +27,7 @@ fn busy_namespaces_share_a_budget_of_puts_which_delays_no_client_that_is_alone()
             };
             let busy = (0..NAMESPACES * BATCHES).map(async |id| {
                 sleep(ms(id * SPACING_MS / NAMESPACES)).await;
-                assert!(time_of(&names[(id % NAMESPACES) as usize], id).await < ms(1_000));
+                assert!(time_of(&names[(id % NAMESPACES) as usize], id).await < ms(900));
             });
             let alone = async {
                 sleep(ms(4_000)).await;

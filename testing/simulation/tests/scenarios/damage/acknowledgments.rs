@@ -415,6 +415,15 @@ fn a_deposed_owner_acknowledges_no_resend_although_its_head_is_put_back() {
 /// It would otherwise be held for as long as a proof may take.
 #[test]
 fn a_write_that_changes_nothing_is_refused_as_soon_as_the_bucket_counts_as_unreachable() {
+    change_nothing_in_an_outage(Some(0));
+}
+
+#[test]
+fn so_is_one_with_neither_a_key_nor_a_count() {
+    change_nothing_in_an_outage(None);
+}
+
+fn change_nothing_in_an_outage(retry_count: Option<u64>) {
     tell(
         |_| {},
         async |client| {
@@ -424,7 +433,10 @@ fn a_write_that_changes_nothing_is_refused_as_soon_as_the_bucket_counts_as_unrea
             let cuts =
                 client.fleet.addresses().map(|it| world.sever(Place::Process(it), Place::Bucket));
             let (cuts, began) = (Vec::from_iter(cuts), world.now());
-            let attempt = client.send_numbered(owner, NAME, &nothing, 0, ms(30_000)).await;
+            let attempt = match retry_count {
+                Some(count) => client.send_numbered(owner, NAME, &nothing, count, ms(30_000)).await,
+                None => client.attempt(owner, NAME, &nothing, None, ms(30_000)).await,
+            };
             assert!(!is_answered(&attempt) && world.now() - began < ms(6_000));
             drop(cuts);
             sleep(ms(10_000)).await;
