@@ -35,8 +35,8 @@ use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
-    CopyRequest, Error, Metadata, MetadataUpdate, Pinning, PinningStatus, PurgeChange, PurgeStatus,
-    QueryOutcome, Recall, Schema, WriteOutcome,
+    CopyRequest, Error, Metadata, MetadataUpdate, Overview, Pinning, PinningStatus, PurgeChange,
+    PurgeStatus, QueryOutcome, Recall, Schema, Size, WriteOutcome,
 };
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::{Aspect, Head, SavedHead};
@@ -222,7 +222,7 @@ impl Owner {
         match self.replica.summary_after_update() {
             Err(damage @ Error::Damaged(_)) => {
                 let saved = self.tenure.context.host.until(call.deadline, self.tenure.head.lock());
-                saved.await.map_err(|_| unsettled())?.head.metadata().ok_or(damage)
+                metadata_of_head(&saved.await.map_err(|_| unsettled())?.head).ok_or(damage)
             }
             summary => Ok(summary?.metadata),
         }
@@ -514,4 +514,21 @@ impl Owner {
     pub async fn begin_leaving(&self, deadline: Instant) -> Result<Leaving<'_>, Error> {
         Leaving::begin(&self.tenure, &self.writer, deadline).await
     }
+}
+
+/// The namespace as a listing sees it. `None` if it has no documents.
+fn metadata_of_head(head: &Head) -> Option<Metadata> {
+    let contents = head.contents.as_ref()?;
+    let Overview { rows, logical_bytes, updated_at, properties, .. } = head.overview();
+    Some(Metadata {
+        schema: contents.schema.clone(),
+        size: Size { rows, logical_bytes, unindexed_rows: 0, unindexed_bytes: 0 },
+        up_to_date: false,
+        life: Some(contents.life()),
+        created_at: contents.created_at,
+        updated_at: updated_at.unwrap_or(contents.updated_at),
+        pinning: None,
+        recall: Vec::new(),
+        properties,
+    })
 }

@@ -1,10 +1,9 @@
 //! What a head says only so that it can be reported. An earlier build may have carried it through a change,
 //! so each part names the state that it is true of.
 
-use freshet_model::{Metadata, Overview, Size};
+use freshet_model::{Overview, Size};
 use serde::{Deserialize, Serialize};
 
-use super::Head;
 use super::contents::Contents;
 use crate::position::Generation;
 
@@ -47,24 +46,5 @@ pub(super) fn measure(contents: &Contents, hint: Option<SizeHint>) -> Overview {
         stored_bytes: segments().map(|it| it.bytes).sum(),
         updated_at: Some(hint.stamp),
         ..Overview::default()
-    }
-}
-
-impl Head {
-    /// The namespace as a listing sees it, for when its documents cannot be read. `None` if it has none.
-    pub fn metadata(&self) -> Option<Metadata> {
-        let contents = self.contents.as_ref()?;
-        let Overview { rows, logical_bytes, updated_at, .. } = measure(contents, self.size);
-        Some(Metadata {
-            schema: contents.schema.clone(),
-            size: Size { rows, logical_bytes, unindexed_rows: 0, unindexed_bytes: 0 },
-            up_to_date: false,
-            life: Some(contents.life()),
-            created_at: contents.created_at,
-            updated_at: updated_at.unwrap_or(contents.updated_at),
-            pinning: None,
-            recall: Vec::new(),
-            properties: self.properties.clone(),
-        })
     }
 }
