@@ -317,6 +317,7 @@ impl GroupCommit {
                 }
             }
         };
+        submission.ticket.note_unchanged();
         let answer = match unchanged {
             // That is true whichever attempt deleted it, and nothing is left of any other change.
             Err(Error::NotFound(name)) if name == self.tenure.name.as_str() => {
