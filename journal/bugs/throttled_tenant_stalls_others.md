@@ -1,9 +1,10 @@
-# One tenant's throttled objects stalled every other tenant's writes
+# One tenant's throttled objects stall every other tenant's writes
 
-- **Status:** fixed
+- **Status:** open
 - **Harm:** lost service
 - **Found by:** an independent tester of the core
 - **Test:** `a_key_that_holds_every_place_for_commits_leaves_a_few_to_others` in `crates/bucket/src/queue.rs`
+- **Left:** All of it.
 
 ## How it showed
 
@@ -11,12 +12,10 @@ The store gave 503s for one tenant's prefix. Another key's writes then waited up
 
 ## Cause
 
-A call keeps its place in the bucket's queue while it is retried, and one key could hold every place.
+By reading, a call keeps its place in the bucket's queue while it is retried, and one key can hold every place.
 
 ## Fix
 
-For heads and logs, a key that holds under a quarter of the places may go beyond the limit.
-
-## Cost
-
-Up to half as many connections again. Namespaces of one key can still hold each other up.
+One was tried and undone. For heads and logs, a key that held under a quarter of the places could go beyond the limit by
+half. Its test passed, but a tester of that fix saw the same stalls. So there is a further cause, which the test does not
+show. One guess is that these calls are not made in their key's name.
