@@ -20,7 +20,8 @@ A claim counts the prefix's handovers. Only those with the most can come back, o
 entries that a later one has inherited from.
 
 A tester of this fix found that a handover to a shorter prefix, or by `--allow-overlap`, was not counted
-(wider_heir_leaves_prefix_open). Both are now.
+(wider_heir_leaves_prefix_open). Both are now, but not the overlap of a key that only reads: a third tester found that an auditor's
+key then shut a tenant out (overlap_key_evicts_lapsed_tenant).
 
 ## Cost
 

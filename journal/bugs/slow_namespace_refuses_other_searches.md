@@ -1,9 +1,10 @@
-# One stuck namespace got its key's other queries across namespaces refused
+# Stuck namespaces can get their key's other queries across namespaces refused
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Found by:** an independent tester of the core
 - **Test:** `queries_that_wait_for_one_stuck_namespace_leave_turns_to_their_keys_others` in `crates/freshet/tests/cluster/backpressure.rs`
+- **Left:** If over a hundred are stuck, their steps still take every turn, as a tester of the fix found (many_stuck_namespaces_refuse_searches). `queries_that_wait_for_many_stuck_namespaces_leave_turns_too` is expected to fail.
 
 ## How it showed
 

@@ -157,6 +157,17 @@ async fn queries_that_share_a_pass_over_a_large_tail_each_get_their_own_answer()
 
 #[tokio::test]
 async fn queries_that_wait_for_one_stuck_namespace_leave_turns_to_their_keys_others() {
+    assert_eq!(status_beside_queries_of_stuck_namespaces(1).await, 200);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug slow_namespace_refuses_other_searches")]
+async fn queries_that_wait_for_many_stuck_namespaces_leave_turns_too() {
+    let status = status_beside_queries_of_stuck_namespaces(130).await;
+    assert_eq!(status, 200, "known bug slow_namespace_refuses_other_searches");
+}
+
+async fn status_beside_queries_of_stuck_namespaces(stuck: usize) -> u16 {
     use freshet_emulator::{Faults, Profile};
     use futures::future::join_all;
     let cluster = Cluster::start(1, &[]).await;
@@ -166,7 +177,7 @@ async fn queries_that_wait_for_one_stuck_namespace_leave_turns_to_their_keys_oth
     for written in join_all(names.iter().map(|name| client.write(name, &row))).await {
         written.unwrap().ok().unwrap();
     }
-    names.push("stuck".into());
+    names.extend((0..stuck).map(|it| format!("stuck-{it}")));
     let all =
         Profile { key_contains: "stuck".into(), unavailable_share: 1.0, ..Profile::default() };
     cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
@@ -178,5 +189,5 @@ async fn queries_that_wait_for_one_stuck_namespace_leave_turns_to_their_keys_oth
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         search(&names[..2]).await
     };
-    assert_eq!(tokio::join!(join_all((0..8).map(|_| search(&names))), narrow).1, 200);
+    tokio::join!(join_all((0..8).map(|_| search(&names))), narrow).1
 }

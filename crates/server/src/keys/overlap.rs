@@ -68,12 +68,13 @@ impl Prefixes {
             .entry(grant.tenant)
             .or_insert(Terms { handovers, ..Terms::default() })
             .is_present |= grant.is_valid();
+        let overwrites = is_new
+            && grant.allow_overlap
+            && grant.is_valid()
+            && grant.access.includes(Access::Write);
         let hands_over = |(tenant, terms): (_, &Terms)| {
             let has_left = terms.handovers == handovers && !terms.is_present;
-            has_left
-                && tenant != &grant.tenant
-                && (grant.is_or_inherits(tenant)
-                    || is_new && grant.allow_overlap && grant.is_valid())
+            has_left && tenant != &grant.tenant && (grant.is_or_inherits(tenant) || overwrites)
         };
         if (is_new || grant.is_valid()) && holders.iter().any(hands_over) {
             for (_, terms) in

@@ -356,12 +356,14 @@ fn a_tenant_that_handed_its_prefix_over_cannot_have_it_back_or_pass_it_on() {
 fn a_handover_to_a_shorter_prefix_or_by_an_overlap_counts_too() {
     let writer = |name, prefix| Grant::new(name, Access::Write, prefixes(&[prefix])).unwrap();
     let wider = writer("heir", "a-").inheriting(vec!["old".into()]);
-    for heir in [wider, writer("heir", "a-b-").allowing_overlap(true)] {
+    let sharer =
+        |access| Grant::new("heir", access, prefixes(&["a-b-"])).unwrap().allowing_overlap(true);
+    for heir in [wider, sharer(Access::Write), sharer(Access::Read)] {
         let (keys, old) = (Keys::new(None, None).unwrap(), writer("old", "a-b-"));
         let reach = [&old, &heir, &old, &heir].map(|it| {
             assert!(keys.load(&it.entry_for("key")).is_empty());
             grant(&keys, "Bearer key").unwrap().covers(&Name::new("a-b-1").unwrap())
         });
-        assert_eq!(reach, [true, true, false, true]);
+        assert_eq!(reach, [true, true, heir.access == Access::Read, true]);
     }
 }
