@@ -3,6 +3,7 @@
 //! Otherwise it would look alive while it never again took a namespace over, or revoked a key. Work for one
 //! request or one namespace is not vital.
 
+use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::OnceLock;
 use std::{io, thread};
@@ -20,8 +21,7 @@ pub fn on_failure(end: impl Fn(&str) + Send + Sync + 'static) {
 
 /// Marks a task as vital, however it is then started. It may be cancelled, but must never return.
 pub fn task<F: Future>(name: &'static str, work: F) -> impl Future<Output = ()> {
-    // A simulated process has no way to end itself.
-    finite_task(name, work.map(|_| assert!(ENDING.get().is_none(), "an endless loop has returned")))
+    finite_task(name, work.map(|_| -> Infallible { panic!("an endless loop has returned") }))
 }
 
 /// The same for one that returns once nothing needs it any more. Only its panic ends the process.
@@ -38,10 +38,15 @@ pub fn thread(
     thread::Builder::new().name(name.into()).spawn(run)
 }
 
-fn judge<T>(name: &str, outcome: thread::Result<T>) {
-    let Err(panic) = outcome else { return };
+/// Ends the process, since the loop of this `name` cannot go on.
+pub fn end_process(name: &str) {
     if let Some(end) = ENDING.get() {
         end(name);
     }
+}
+
+fn judge<T>(name: &str, outcome: thread::Result<T>) {
+    let Err(panic) = outcome else { return };
+    end_process(name);
     resume_unwind(panic);
 }
