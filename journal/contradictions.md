@@ -14,7 +14,7 @@ An independent reader found these 35 at `f7ab0146`. The ids are those of [the pr
 | 7 | Is recall held at the target? | Q20 | Yes, since every search aims for the highest one. The page on queries now says so |
 | 8 | Pages by `offset`, across nodes and indexing | Q28, Q45 | They fit whatever is cached, but not across a new index, which replicas take up at different times. Both pages now name indexing. A new test bounds what is then missed |
 | 9 | Does any ranking return `min(limit, matches)` rows? | Q2 | A row that scores 0, or lacks the vector, is no match. The guarantees now say so |
-| 10 | Round trips of a first query | F23 | **Open.** It takes one more than the README says on any node but its last. That is a matter of speed alone |
+| 10 | Round trips of a first query | F23 | **Open.** It takes one more than F23 promises on any node but its last, as the README now says. That is a matter of speed alone |
 | 11 | Round trips of a write | W32, W33 | One, to an open namespace on a node with sponsors, as those promises say. The README's sentence needs the same conditions |
 | 12 | Rolling back before a feature is on | R3, S6 | **Open.** Once every process is upgraded, text indexes are rebuilt though no feature is on, and an older node answers 409 on them. Waiting for the feature would not be enough, since every fold writes the new kind too. `adopt --force` turns every feature on only if it cannot read the roster |
 | 13 | Can all that was stored be brought along? | R2, R6 | Yes, but the first format only by an export, as the changelog's last section says. Nothing changed |
@@ -29,7 +29,7 @@ An independent reader found these 35 at `f7ab0146`. The ids are those of [the pr
 | 22 | Is every 401 logged? | K18 | Beyond 100 a second they are counted in a `gap` line, as K18 says. The help and the table of levels now agree with it |
 | 23 | Does a branch take its own space? | N3, N14, N18 | A legal hold does after its call has returned. **Open** for N14: the hold of a damaged source gets no 500, since by N18 its call waits for no segment |
 | 24 | Who may give a copy `"read_only": false` | N20, K1 | An admin key. The table of access now has that, retention and `undelete` |
-| 25 | Limitations that "break no promise" | N7, N8, N15, N17, L16, B1 | That claim is gone, and the retention and `undelete` were fixed earlier. **Open:** the copy during an upgrade, the list call behind a million deleted names, memory under churn, and one write after a rollback |
+| 25 | Limitations that "break no promise" | N7, N8, N15, N17, L16, B1 | That claim is gone, and the retention and `undelete` were fixed earlier. **Open:** the list call behind a million deleted names, memory under churn, and one write after a rollback |
 | 26 | "No process crashes" | L1 | It stands. The other pages say how a bug that broke it would be contained |
 | 27 | Can any process be killed at any time? | L26, L30 | Any one or two, even of three (`whichever_of_only_three_processes_is_left_takes_writes_within_five_seconds`). Three at once can hold writes up, and every page now says "two of its sponsors" |
 | 28 | The chart repeats `--create-cluster` | S3, T25 | It does, until its first upgrade. Its prefix cannot change before then, and no cluster is created where there are namespaces. The guide now says so |

@@ -5,7 +5,6 @@ fail. A bug leaves this page when it gets its file in [bugs](bugs/README.md). Th
 
 | Bug | What happens |
 |---|---|
-| **`refused_twin_is_applied`** | Behind a proxy, the late twin of a refused change with neither header can be applied, as after a hold is lifted. |
 | `restart_slows_a_query` | With sponsors, a query now and then takes over 90 ms in a rolling restart. |
 
 `prefix_still_reads_some_holds` and `failing_key_never_gives_424` come from an independent tester of access, the last two

@@ -53,6 +53,39 @@ The newer checker passed no run at `0b10399b`, and was not run on later code.
 
 Both also failed K25, X4 and X8, and 730003 failed X6, N11 and W8. The samples that were read fit two intended changes: a fetch has its call's request id, and a prefix leaves holds out.
 
+## Testers of `046e20e0`
+
+| Tester of | Finds | What held |
+|---|---|---|
+| Upgrades and tools | Eight, of which three came from fixes | Five upgrades, rollbacks and upgrades from real builds of `f7ab0146` and `e61725e3`, under kills, with 31,572 requests. Three runs before those stuck on the new 409 for repeats with no key. 20 kinds of old namespace through backup, restore and a move |
+| The core | Six, none a loss or a wrong answer. Three came from fixes | 182 faults, with 14,621 writes and 88,635 reads checked. 1,701 answers against a model. 16 rollbacks. Its one run of the newer checker, seed 7105, failed K25, and X4 and X8 for holds |
+| Records | Two wrong answers | Below |
+
+| Seeds | Checker | Result |
+|---|---|---|
+| 810006, 810007, 810014, 810018-810020 | newer | held |
+| 810001, 810002, 810005, 810013 | newer | failed: `innocent_resend_refused` |
+| 810003, 810017 | newer, with known resends | failed: `transport_copies_deletion` in both, `upload_outlasts_receipts` in the first, and an announced 503 in the second |
+| 810010 | older | held |
+| 810004 | older | failed on the announced 409 |
+| 810011, 810012 | older | failed: `innocent_resend_refused`, which it no longer excuses |
+| 810008, 810009, 810015, 810016 | the tester's own, of late copies | The first failed by the checker's own mistake. The rest held |
+
+## Attempts to break the fixes after `046e20e0`
+
+| Tester of | Finds | What held |
+|---|---|---|
+| Deferrals, keys and the audit log | Eight: five came from the fix of `runtime_copies_a_write`, and three were holes in fixes | 11,000 calls of three SDKs through a rolling upgrade. 8,800 conditional changes under faults. 30 deletions' records through a kill with no log |
+| Answers, imports and backups | Six: three came from fixes, and three were holes | 1,200 vectors' pages, spread and with mixed builds. 969 queries with highlights. Four kinds of drill |
+| Digests, gaps and overloads | Six: four came from fixes, one was a hole, and one [fix did not work](bugs/throttled_tenant_stalls_others.md) | 84 kinds of late resend, most of them in six kinds of cluster |
+
+One find was left as it is. `format-7` has gained optional fields since `046e20e0`, which is no release, and a node of that
+build gives a 503 for a namespace that has them.
+
+Leads that nobody followed: an overflow under `Saturate` or `Decay` gives tied scores; `VectorDist` across namespaces takes
+another vector's metric; `verify` misses lost digests; a rival restore's orphans can lie outside the customer's key;
+`erase` counts a 429 as an attempt; two processes under `--presume-dead-after` have a quorum of one.
+
 ## What the fixes cost the headline
 
 `freshet bench headline` with default settings, in alternating runs on 32 cores of an AMD EPYC whose host had other tenants. Times are in ms, and 20,000 queries a second were offered.

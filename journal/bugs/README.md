@@ -4,19 +4,18 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
+There are 572: 13 open, 23 partly fixed, 535 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
 | [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | partly fixed | lost data | A node whose endpoint came to lead to a copy of the bucket lost writes, and stayed stale |
-| [frozen_router](frozen_router.md) | partly fixed | lost data | A frozen node passed on the write that it held, which undid later acknowledged writes |
 | [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entry went unreported, even by `verify` |
 | [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
+| [refused_twin_is_applied](refused_twin_is_applied.md) | partly fixed | lost data | Behind a proxy, the late twin of a refused change with neither header could be applied |
 | [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [cursor_skips_row](cursor_skips_row.md) | open | wrong answer | A row that `ANN` misses on its page comes on no later one |
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
-| [import_misreads](import_misreads.md) | partly fixed | wrong answer | An import misread durations, pandas' default JSON and an emptied namespace |
 | [offset_pages_shift](offset_pages_shift.md) | open | wrong answer | `ANN` pages by `offset` can repeat or skip a row with no write |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
@@ -28,10 +27,12 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
 | [misled_pair_stops_sound_node](misled_pair_stops_sound_node.md) | open | lost service | Two nodes on a copy of the bucket stop the one that is still on the original |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
-| [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | The asynchronous Python SDK cannot delete one name twice in five minutes without a key |
+| [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
+| [slow_namespace_refuses_other_searches](slow_namespace_refuses_other_searches.md) | partly fixed | lost service | Stuck namespaces can get their key's other queries across namespaces refused |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [survivor_waits_out_back_off](survivor_waits_out_back_off.md) | partly fixed | lost service | When the winner of a split died, the loser waited out its longest back-off |
+| [throttled_tenant_stalls_others](throttled_tenant_stalls_others.md) | open | lost service | One tenant's throttled objects stall every other tenant's writes |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
 | [deleted_rows_still_fill_quota](deleted_rows_still_fill_quota.md) | partly fixed | broken promise | Deleted rows filled a quota, and can still be billed |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
@@ -73,6 +74,7 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [feature_is_on_before_nodes_know](feature_is_on_before_nodes_know.md) | fixed | lost data | A deletion just after `format-6` was turned on could not be undone |
 | [folder_is_not_synced](folder_is_not_synced.md) | fixed | lost data | A backup or an erasure in a folder reported success before it was durable |
 | [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
+| [frozen_router](frozen_router.md) | fixed | lost data | A frozen node passed on the write that it held, which undid later acknowledged writes |
 | [frozen_while_joining](frozen_while_joining.md) | fixed | lost data | A node that was frozen while it joined passed on a write that it held, which undid a later delete |
 | [fuzzy_in_a_delete](fuzzy_in_a_delete.md) | fixed | lost data | A delete of all but a short fuzzy text deleted everything |
 | [glob_and_accents](glob_and_accents.md) | fixed | lost data | In a glob, `?` and classes matched bytes, so a delete removed rows with accents that it should have kept |
@@ -95,12 +97,14 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [later_entries_collected](later_entries_collected.md) | fixed | lost data | Under a head that had gone back, a later owner's log was collected |
 | [leap_second_comes_too_early](leap_second_comes_too_early.md) | fixed | lost data | `23:59:60Z` counted as before `23:59:59.5Z` |
 | [legal_false_matches](legal_false_matches.md) | fixed | lost data | Under `legal`, a delete for `B.C.` took `sold to B. C sued` |
+| [legal_write_still_takes_neighbours](legal_write_still_takes_neighbours.md) | fixed | lost data | Deletes still took rows for letters that were only neighbours |
 | [longer_retention_misses_past](longer_retention_misses_past.md) | fixed | lost data | Settings did not reach the past from before a copy refilled the namespace |
 | [lost_middle_entry](lost_middle_entry.md) | fixed | lost data | One lost log entry silently ended the log, and the acknowledged entries after it were deleted |
 | [lost_seal](lost_seal.md) | fixed | lost data | After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read |
 | [mistyped_url_is_a_folder](mistyped_url_is_a_folder.md) | fixed | lost data | A backup to `s3:/bucket` went to a local folder |
 | [named_partitions_lose_their_column](named_partitions_lose_their_column.md) | fixed | lost data | A partition that was named on the command line lost its attribute |
 | [old_head_gets_objects_collected](old_head_gets_objects_collected.md) | fixed | lost data | An owner that believed an old head folded and deleted entries that the true head needed |
+| [old_java_sdk_resends](old_java_sdk_resends.md) | fixed | lost data | A call of the Java SDK before 1.13 could take effect twice |
 | [older_build](older_build.md) | fixed | lost data | An older build joined a newer one's cluster, reported its data as damaged and deleted a read-only namespace |
 | [ordering_against_null_takes_every_row](ordering_against_null_takes_every_row.md) | fixed | lost data | A delete from infinity on took every row |
 | [parquet_list_becomes_a_second_vector](parquet_list_becomes_a_second_vector.md) | fixed | lost data | A Parquet list became a second vector, and was rounded |
@@ -139,6 +143,7 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [tsv_quotes_swallow_rows](tsv_quotes_swallow_rows.md) | fixed | lost data | Quotation marks in a TSV file swallowed rows |
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
+| [upgrade_applies_runtime_copy](upgrade_applies_runtime_copy.md) | fixed | lost data | In an upgrade, a new node applied Bun's copy of a write that an old node had applied |
 | [upgraded_node_passes_row_delete_to_old_owner](upgraded_node_passes_row_delete_to_old_owner.md) | fixed | lost data | During an upgrade, a DELETE that named rows still deleted the namespace |
 | [write_ignores_query_string](write_ignores_query_string.md) | fixed | lost data | A write ignored its query string |
 | [wrong_clock_misdates_backup](wrong_clock_misdates_backup.md) | fixed | lost data | A wrong clock misdated a backup |
@@ -155,6 +160,7 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [copy_of_refused_deferral_is_applied](copy_of_refused_deferral_is_applied.md) | fixed | wrong answer | A late copy of a deferred call was applied after that call had been refused |
 | [copy_onto_itself](copy_onto_itself.md) | fixed | wrong answer | A namespace that was copied onto itself got back rows that were deleted meanwhile |
 | [creation_stamp_moves](creation_stamp_moves.md) | fixed | wrong answer | A takeover just after a creation moved `created_at`, and `as_of` refused the first state |
+| [csv_list_of_codes_becomes_floats](csv_list_of_codes_becomes_floats.md) | fixed | wrong answer | DuckDB's list of strings `[1.10, 3.20]` was imported as floats |
 | [damaged_seal_lists_a_name](damaged_seal_lists_a_name.md) | fixed | wrong answer | A damaged seal made the list call show a namespace that never existed |
 | [datetime_in_filter](datetime_in_filter.md) | refuted | wrong answer | A time in a filter is cut to milliseconds, so `Lt` of `00:00:00.0005` leaves out a row at `00:00:00` |
 | [decay_of_null](decay_of_null.md) | fixed | wrong answer | Under `Decay` of a sum or a maximum, a row that lacked the attribute came first |
@@ -182,6 +188,7 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [huge_distances](huge_distances.md) | fixed | wrong answer | A distance beyond the range of a 32-bit float was shown as another number |
 | [hyphenated_word_in_no_fragment](hyphenated_word_in_no_fragment.md) | fixed | wrong answer | A word that a line's end divided had no highlight, and was in no sentence |
 | [import_all_keeps_deleted_rows](import_all_keeps_deleted_rows.md) | fixed | wrong answer | After a rehearsal, a move kept rows that had been deleted since |
+| [import_misreads](import_misreads.md) | fixed | wrong answer | An import misread durations, pandas' default JSON and an emptied namespace |
 | [import_misreads_ordinary_files](import_misreads_ordinary_files.md) | fixed | wrong answer | `freshet import` gave ordinary files wrong types, and reported success |
 | [import_resend_passes_the_gap](import_resend_passes_the_gap.md) | fixed | wrong answer | An import's resend created a namespace again that had been deleted as a repair |
 | [import_splits_a_batch_in_doubt](import_splits_a_batch_in_doubt.md) | fixed | wrong answer | An import split a batch that had already been applied, and a deleted row came back |
@@ -191,6 +198,7 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [initials_by_case](initials_by_case.md) | fixed | wrong answer | The legal tokenizer joined two letters before any capitalised word, so a phrase could miss its own text |
 | [large_integer](large_integer.md) | fixed | wrong answer | A float attribute rounded large integers |
 | [legal_misses_listed_spellings](legal_misses_listed_spellings.md) | fixed | wrong answer | The `legal` tokenizer missed four kinds of spelling that it promises |
+| [lifted_hold_gets_500](lifted_hold_gets_500.md) | fixed | wrong answer | Lifting the hold of a damaged or revoked namespace worked, but got a 500 |
 | [listing_leaves_its_prefix](listing_leaves_its_prefix.md) | fixed | wrong answer | On SeaweedFS 4.18, a listing that started before its prefix gave keys without it |
 | [listing_stops_silently](listing_stops_silently.md) | fixed | wrong answer | A listing stopped at ten million keys as if it were whole |
 | [long_decomposed_word_is_lost](long_decomposed_word_is_lost.md) | fixed | wrong answer | A long word in NFD was never indexed |
@@ -243,6 +251,8 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [signs_beside_a_near_row](signs_beside_a_near_row.md) | fixed | wrong answer | Signs ruled out too many rows when the nearest row was far nearer than the rest |
 | [slow_upload_outlasts_key](slow_upload_outlasts_key.md) | fixed | wrong answer | A slow upload outlasted the five minutes of its key, and was applied a second time |
 | [small_promises](small_promises.md) | fixed | wrong answer | A fusion ignored `top_k`, the legal tokenizer missed spellings of initials, and a schema at its limits was refused |
+| [spanning_highlights_still_empty](spanning_highlights_still_empty.md) | fixed | wrong answer | Some matches that span fragments still had no highlight |
+| [split_import_mixes_duration_units](split_import_mixes_duration_units.md) | fixed | wrong answer | With `--namespace-column`, two imports still mixed the units of a duration |
 | [spread_pages_follow_the_cache](spread_pages_follow_the_cache.md) | fixed | wrong answer | Pages of a spread namespace repeat a row when a holder stops |
 | [stale_hint](stale_hint.md) | fixed | wrong answer | A low effort outlived the queries and the rows that it was learned from |
 | [stale_on_an_old_copy](stale_on_an_old_copy.md) | fixed | wrong answer | For a second or two, a node that was led to an old copy of the bucket answered from it |
@@ -259,6 +269,7 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [ts_copy_gets_deleted_source](ts_copy_gets_deleted_source.md) | fixed | wrong answer | A new copy that is deferred can get the rows of an abandoned copy's deleted source |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [typeset_signs](typeset_signs.md) | fixed | wrong answer | Under `legal`, `®`, `№` and `œ` hid a phrase |
+| [usage_counts_twice](usage_counts_twice.md) | fixed | wrong answer | A write whose resend was also answered counted twice in the usage |
 | [verify_beside_a_copy](verify_beside_a_copy.md) | fixed | wrong answer | `freshet verify` can call a sound namespace damaged if a copy fills it meanwhile |
 | [verify_passes_damage](verify_passes_damage.md) | fixed | wrong answer | `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served |
 | [versus_joined_to_initials](versus_joined_to_initials.md) | fixed | wrong answer | The legal tokenizer joined the `v.` of a caption to the initials before it |
@@ -392,6 +403,7 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
 | [keywords_scored_every_row](keywords_scored_every_row.md) | fixed | lost service | A keyword query scored every row until it had found enough |
 | [kms_reads_back](kms_reads_back.md) | fixed | lost service | Under S3's encryption with KMS, a write took twice as long |
+| [large_refill_is_refused](large_refill_is_refused.md) | fixed | lost service | Deferring repeats failed some calls that had worked |
 | [last_write_stays](last_write_stays.md) | fixed | lost service | Every namespace kept its last write in memory, until the node refused every tenant |
 | [late_vector_fills_memory](late_vector_fills_memory.md) | fixed | lost service | One value of a new vector took memory for every earlier row |
 | [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
@@ -401,6 +413,7 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [loan_origin_stops_older_build](loan_origin_stops_older_build.md) | fixed | lost service | A legal hold made during an upgrade left its source unreadable to the older build |
 | [lone_survivor_blames_itself](lone_survivor_blames_itself.md) | fixed | lost service | The last of three processes took writes only after 6.5 s |
 | [long_cold_query](long_cold_query.md) | fixed | lost service | An idle node never answered a query that needed over 12 seconds of reading |
+| [long_copy_outlasts_its_token](long_copy_outlasts_its_token.md) | fixed | lost service | An SDK's copy that ran for over four minutes ended as "outcome unknown" |
 | [long_prefix](long_prefix.md) | fixed | lost service | A read-only key stopped other tenants' listings and copies with a long prefix |
 | [long_scores_refused](long_scores_refused.md) | fixed | lost service | A ranking of eight million rows by times in nanoseconds got a 413 on a node of 1 GiB |
 | [long_shortlists_read_many_times](long_shortlists_read_many_times.md) | fixed | lost service | A cold search with a long shortlist read its segments many times over, and a deep one could outgrow a small node |
@@ -427,6 +440,7 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [phrase_of_stop_words](phrase_of_stop_words.md) | fixed | lost service | A legal phrase of stop words whose letters could be one name made the query panic |
 | [pings_hide_black_hole](pings_hide_black_hole.md) | fixed | lost service | A node that can exchange only small packets with its peers keeps its namespaces |
 | [pins_fill_memory](pins_fill_memory.md) | fixed | lost service | Pinned namespaces kept a node short of memory for good |
+| [plain_no_op_is_held_in_an_outage](plain_no_op_is_held_in_an_outage.md) | fixed | lost service | In an outage, a write with neither header that changed nothing was held until its deadline |
 | [prefix_queries_refuse_writes](prefix_queries_refuse_writes.md) | fixed | lost service | Searches by prefix got their key's writes refused |
 | [probe_ignores_memory](probe_ignores_memory.md) | fixed | lost service | A follower's probe downloaded large entries without asking for memory |
 | [pulse_hides_failing_log](pulse_hides_failing_log.md) | fixed | lost service | A node whose small requests to the bucket succeeded never gave way, though its log could not be written |
@@ -455,7 +469,6 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
 | [sleeper_loses_its_pulse](sleeper_loses_its_pulse.md) | fixed | lost service | A node that was away for hours never served again if no peer was left |
 | [slow_key_starves_its_tenant](slow_key_starves_its_tenant.md) | fixed | lost service | A key with a low rate stopped its tenant's other keys |
-| [slow_namespace_refuses_other_searches](slow_namespace_refuses_other_searches.md) | fixed | lost service | One stuck namespace got its key's other queries across namespaces refused |
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
 | [small_node_keeps_backlog](small_node_keeps_backlog.md) | fixed | lost service | A node that was too small for a backlog kept its namespace from a larger node |
 | [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |
@@ -465,7 +478,6 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [stray_head](stray_head.md) | fixed | lost service | A stranger's object among the heads was listed as a damaged namespace |
 | [sweeps_fill_memory](sweeps_fill_memory.md) | fixed | lost service | Sweeps held every key of a folder in memory |
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
-| [throttled_tenant_stalls_others](throttled_tenant_stalls_others.md) | fixed | lost service | One tenant's throttled objects stalled every other tenant's writes |
 | [token_expires_by_time_of_day](token_expires_by_time_of_day.md) | fixed | lost service | A deferred change was refused after four minutes, or if clocks differed |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [trial_dropped_while_failing](trial_dropped_while_failing.md) | fixed | lost service | A node that could not read segments went back to work after 30 s |
@@ -502,6 +514,7 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [export_misses_a_change](export_misses_a_change.md) | fixed | broken promise | An export that succeeded had rows that no schema line described, if an attribute came and went during one page |
 | [exports_do_not_cross_builds](exports_do_not_cross_builds.md) | fixed | broken promise | An older export of an empty namespace was refused |
 | [failed_export_is_unmarked](failed_export_is_unmarked.md) | fixed | broken promise | An export that never reached a node left a file that an import accepted |
+| [fetch_returns_another_request_id](fetch_returns_another_request_id.md) | fixed | broken promise | The fetch of a deferred change was answered with the first request's id |
 | [follower_unaware_of_itself](follower_unaware_of_itself.md) | fixed | broken promise | A ready follower does not answer for an absent owner until a query has gone through its node |
 | [forged_abort](forged_abort.md) | fixed | broken promise | A gateway's 200 passed for an aborted upload, whose parts then stayed for ever |
 | [frozen_put_stays](frozen_put_stays.md) | fixed | broken promise | Rows that a frozen owner uploaded on waking were never purged |
@@ -542,13 +555,16 @@ There are 556: 12 open, 23 partly fixed, 520 fixed, 1 refuted.
 | [removed_hold_blocks_erasure](removed_hold_blocks_erasure.md) | fixed | broken promise | After a hold was removed by hand, its source's purge never ended |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
 | [revoked_hold_cannot_be_lifted](revoked_hold_cannot_be_lifted.md) | fixed | broken promise | A legal hold could not be lifted once its key was revoked |
+| [rollback_refuses_patch_of_reused_name](rollback_refuses_patch_of_reused_name.md) | fixed | broken promise | After a rollback, an attribute with a dropped vector's name could not be patched |
 | [salvage_stops_at_a_seal](salvage_stops_at_a_seal.md) | fixed | broken promise | The guide's steps did not get back writes from an epoch that the true history had sealed |
 | [scorecard_not_sent](scorecard_not_sent.md) | fixed | broken promise | The scorecard counted requests that it never sent as queries that had failed |
 | [second_proof](second_proof.md) | fixed | broken promise | A query that was restarted waited for a second proof, and most queries with highlights were restarted |
+| [short_word_delete_never_ends](short_word_delete_never_ends.md) | fixed | broken promise | Under `legal`, a delete by a short word never finished |
 | [small_errors](small_errors.md) | fixed | broken promise | Thirteen small errors in the tools, the settings and their documents |
 | [small_owner_collects_nothing](small_owner_collects_nothing.md) | fixed | broken promise | Deleted rows stayed in the bucket if their owner could not hold an earlier owner's last entry |
 | [small_slips_at_the_edges](small_slips_at_the_edges.md) | fixed | broken promise | Headers could pass their limit, a star allowed no gzip, and `freshet key` could panic |
 | [sound_hold_is_called_damaged](sound_hold_is_called_damaged.md) | fixed | broken promise | A sound hold was reported as damaged |
+| [split_gives_ids_two_types](split_gives_ids_two_types.md) | fixed | broken promise | `--namespace-column` gave new namespaces another type of id or vector |
 | [split_import_gives_clashing_types](split_import_gives_clashing_types.md) | fixed | broken promise | One column got different types in the namespaces of one import |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
