@@ -4,7 +4,7 @@
 - **Harm:** broken promise
 - **Workaround:** Send an `Idempotency-Key`.
 - **Test:** `test_rows_can_be_put_and_deleted_in_turn_after_a_lost_reply`, `test_rows_can_be_put_and_deleted_in_turn_under_a_rate_limit` in `tests/clients/resends/test_repeats.py`; `a_repeat_takes_effect_once_at_whichever_nodes_its_token_is_fetched` in `testing/simulation/tests/scenarios/deferrals.rs`
-- **Left:** Without an `Idempotency-Key`, a call that repeats the bytes of one in the last five minutes still raises an error, and changes nothing, if its first attempt gets no reply at all. So it does if its body is over 1 KiB and is refused for memory, for connections or during a fault, or is over an eighth of its key's memory for requests. An SDK that fetches no deferred answer also meets it after an earlier call's lost reply. `a_repeat_is_applied_though_its_first_attempt_never_arrived` and `a_new_write_of_the_same_bytes_is_applied_though_both_attempts_at_the_last_were_answered` are expected to fail.
+- **Left:** Without an `Idempotency-Key`, a call that repeats the bytes of one in the last five minutes still raises an error, and changes nothing, if its first attempt gets no reply at all. So it does if its body is over 1 KiB and is refused for memory, for connections or during a fault. An SDK that fetches no deferred answer also meets it after an earlier call's lost reply. `a_repeat_is_applied_though_its_first_attempt_never_arrived` and `a_new_write_of_the_same_bytes_is_applied_though_both_attempts_at_the_last_were_answered` are expected to fail.
 
 ## How it showed
 
