@@ -1,9 +1,10 @@
-# Two losses just after a restart needed an operator
+# Two losses just after a restart or a pause needed an operator
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Found by:** an independent tester of the core
 - **Test:** `a_node_that_is_down_to_one_sponsor_takes_a_second_at_once` in `crates/cluster/src/freshness/tests.rs`
+- **Left:** They still do for some seconds after the survivor was evicted and rejoined, as another tester showed (two_losses_after_a_pause). `a_process_that_has_rejoined_is_taken_as_a_second_sponsor_at_once` is expected to fail.
 
 ## How it showed
 

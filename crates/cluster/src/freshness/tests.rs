@@ -287,6 +287,16 @@ fn a_router_in_a_third_zone_is_taken_before_a_second_sponsor_in_the_nodes_own() 
 
 #[test]
 fn a_node_that_is_down_to_one_sponsor_takes_a_second_at_once() {
+    assert!(takes_second_sponsor_at_once(false));
+}
+
+#[test]
+#[should_panic(expected = "known bug two_losses_after_a_restart")]
+fn a_process_that_has_rejoined_is_taken_as_a_second_sponsor_at_once() {
+    assert!(takes_second_sponsor_at_once(true), "known bug two_losses_after_a_restart");
+}
+
+fn takes_second_sponsor_at_once(has_rejoined: bool) -> bool {
     let mut node = Process::new(0, 3, roster_with_feature(3));
     let choice = node.propose();
     node.land(&choice);
@@ -295,13 +305,16 @@ fn a_node_that_is_down_to_one_sponsor_takes_a_second_at_once() {
     let mut back = node.view.roster.members[1].clone();
     (back.name, back.features) = ("back".into(), [FORMAT_5.name.into()].into());
     back.incarnation = Incarnation { admitted: node.view.roster.version, token: 7 };
+    back.has_rejoined = has_rejoined;
     node.land(&[choice, vec![Change::Admit(back)]].concat());
     assert_eq!(node.view.roster.members.len(), 3);
     let choice = node.propose();
-    assert!(!choice.is_empty());
+    if choice.is_empty() {
+        return false;
+    }
     node.land(&choice);
     let sponsors = &node.view.roster.sponsorship(node.name).unwrap().sponsors;
-    assert!(sponsors.iter().any(|it| it.token == 7), "{sponsors:?}");
+    sponsors.iter().any(|it| it.token == 7)
 }
 
 #[test]
