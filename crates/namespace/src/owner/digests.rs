@@ -146,6 +146,13 @@ pub(crate) async fn find_earlier(
     found.await.map_err(|_| unavailable("the record of earlier changes could not be read"))?
 }
 
+/// Whether the resend of this first attempt would pass for that of an earlier call. It must then be deferred, and not refused.
+pub(crate) async fn would_stop_resend(tenure: &Tenure, first: Identity, deadline: Instant) -> bool {
+    let Identity::Numbered { request, retry_count: 0, may_be_copied } = first else { return false };
+    let resend = Identity::Numbered { request, retry_count: 1, may_be_copied };
+    matches!(find_earlier(tenure, resend, deadline).await, Ok(Some(_)))
+}
+
 async fn look_up(tenure: &Tenure, hashes: &[RequestHash], deadline: Instant) -> Earlier {
     let Tenure { context, digesting, .. } = tenure;
     let (bucket, now) = (&context.bucket, context.bucket.time_of_day());

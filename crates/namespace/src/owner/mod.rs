@@ -295,14 +295,21 @@ impl Owner {
     }
 
     /// Applies a write. Dropping the future before the write is sequenced withdraws it.
-    pub fn write(
+    pub async fn write(
         &self,
         call: &Call,
         request: Arc<WriteRequest>,
         identity: Identity,
         first: Option<FirstBinding>,
-    ) -> impl Future<Output = Result<WriteOutcome, Failure>> {
-        self.writer.write(call, request, identity, first)
+    ) -> Result<WriteOutcome, Failure> {
+        let outcome = self.writer.write(call, request, identity, first).await;
+        if matches!(outcome, Err(Failure::Error(Error::Overloaded { .. })))
+            && call.presence.is_some_and(|it| it.can_defer)
+            && digests::would_stop_resend(&self.tenure, identity, call.deadline).await
+        {
+            return Err(Error::Overtaken.into());
+        }
+        outcome
     }
 
     /// Refuses a change for a reason that may not last, and stops its other attempts. If one of those

@@ -103,6 +103,22 @@ fn a_repeat_takes_effect_once_at_whichever_nodes_its_token_is_fetched() {
 }
 
 #[test]
+fn an_hour_old_write_that_is_made_again_is_deferred_in_place_of_its_429() {
+    tell(
+        |plan| (plan.indexers, plan.settings.backlog_limit_bytes) = (0, 64 << 10),
+        async |client| {
+            let write = |id| json!({"upsert_rows": [{"id": id, "note": "a".repeat(4_000)}]});
+            for id in 0..40 {
+                post(client, &write(id), 0).await;
+            }
+            sleep(ms(3_600_000)).await;
+            assert_eq!(post(client, &write(40), 0).await.status(), 429);
+            assert_eq!(fetch(client, 0, &location(post(client, &write(0), 0).await)).await, 429);
+        },
+    );
+}
+
+#[test]
 fn a_token_outlives_its_node_unless_that_held_its_body() {
     for (text_bytes, status, rows) in [(1, 200, vec![1]), (4_000, 503, vec![])] {
         tell(
