@@ -66,6 +66,21 @@ fn a_plain_repeat_undoes_no_kind_of_change_whatever_its_first_answer_was() {
 }
 
 #[test]
+fn only_a_probe_stops_the_abandoned_twin_of_a_refused_deletion() {
+    tell(
+        |_| {},
+        async |client| {
+            apply_plain(client, &upsert(client, [1], 0)).await;
+            apply_plain(client, &Operation::SetReadOnly(true)).await;
+            assert_eq!(apply_plain(client, &Operation::Delete).await, Answer::ReadOnly);
+            apply_plain(client, &Operation::SetReadOnly(false)).await;
+            let late = client.send_abandoned(0, OTHER, &Operation::Delete, None).await;
+            assert_eq!((late, ids(client).await), (REFUSED, Some(vec![1])));
+        },
+    );
+}
+
+#[test]
 fn a_plain_repeat_that_undoes_nothing_is_answered() {
     tell(
         |_| {},
