@@ -1,6 +1,7 @@
 //! An SDK's deletion, or its first attempt that would be refused, takes effect when its token is fetched.
 
 use bytes::Bytes;
+use freshet_governor::Pool;
 use http::request::Builder;
 use http::{Request, Response};
 use serde_json::{Value, json};
@@ -197,7 +198,7 @@ fn a_resend_is_never_deferred_nor_is_an_sdk_that_might_resend_after_a_fetch() {
     tell(
         |_| {},
         async |client| {
-            for (language, retry_count) in [("go", 0), ("python", 1)] {
+            for (language, retry_count) in [("php", 0), ("go", 1), ("python", 1)] {
                 assert_eq!(delete(client, language, retry_count).await.status(), 404);
             }
         },
@@ -342,6 +343,161 @@ fn an_sdk_that_resolves_addresses_from_its_base_url_gets_one_that_stays_under_it
                 .header("x-stainless-package-version", "2.2.0");
             let reply = send(client, 0, request, &Value::Null).await;
             assert!(reply.headers()["location"].as_bytes().starts_with(b"v1/namespaces/"));
+        },
+    );
+}
+
+#[test]
+fn every_current_sdk_can_clear_a_name_again_and_no_copy_of_its_request_does() {
+    tell(
+        |_| {},
+        async |client| {
+            for language in ["go", "java", "ruby", "csharp"].repeat(2) {
+                change(client, upsert(client, [1], 0)).await;
+                let location = location(delete(client, language, 0).await);
+                assert_eq!(ids(client).await, Some(vec![1]));
+                let fetch = from_sdk(Request::get(location), language, 0);
+                assert_eq!(send(client, 1, fetch, &Value::Null).await.status(), 200);
+                assert_eq!(ids(client).await, None);
+            }
+        },
+    );
+}
+
+#[test]
+fn an_equal_count_is_taken_for_a_copy_only_from_a_java_sdk_that_may_have_made_one() {
+    for (version, status) in [("1.12.0", 503), ("unknown", 503), ("1.13.0", 200)] {
+        tell(
+            |_| {},
+            async |client| {
+                for status in [200, status] {
+                    let request = Request::post(PATH)
+                        .header("x-stainless-lang", "java")
+                        .header("x-stainless-package-version", version)
+                        .header("x-stainless-retry-count", 0);
+                    let write = json!({"upsert_rows": [{"id": 1}]});
+                    assert_eq!(send(client, 0, request, &write).await.status(), status);
+                    assert_eq!(ids(client).await == Some(vec![1]), status == 200);
+                    change(client, remove(1)).await;
+                }
+            },
+        );
+    }
+}
+
+/// The SDK is still waiting, so it fetches the copy's token.
+#[test]
+#[should_panic(expected = "known bug transport_copies_deletion")]
+fn a_write_that_a_proxy_sends_again_after_a_lost_reply_takes_effect_once() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = json!({"upsert_rows": [{"id": 1}]});
+            post(client, &write, 0).await;
+            let was_applied = ids(client).await == Some(vec![1]);
+            change(client, remove(1)).await;
+            fetch(client, 0, &location(post(client, &write, 0).await)).await;
+            let is_back = was_applied && ids(client).await == Some(vec![1]);
+            assert!(!is_back, "known bug transport_copies_deletion");
+        },
+    );
+}
+
+#[test]
+fn a_fetch_is_answered_with_its_own_request_id_if_it_has_one() {
+    tell(
+        |_| {},
+        async |client| {
+            let request =
+                from_sdk(Request::delete(PATH), "python", 0).header("x-request-id", "one");
+            let location = location(send(client, 0, request, &Value::Null).await);
+            for (header, id) in [("x-request-id", "two"), ("x-other", "one")] {
+                let fetch = Request::get(&location).header(header, "two");
+                assert_eq!(
+                    send(client, 1, fetch, &Value::Null).await.headers()["x-request-id"],
+                    id
+                );
+            }
+        },
+    );
+}
+
+#[test]
+fn a_deferred_copy_can_outlast_its_token_but_an_old_token_begins_no_other() {
+    tell(adjust, async |client| {
+        let (copy, stall) = Stalled::begin(client, None).await;
+        drop(stall);
+        sleep(ms(120_000)).await;
+        client.perform(NAME, upsert(client, [77], 0)).await;
+        let rows = client.perform(NAME, READ).await;
+        let stall = client.fleet.world.hold_segments(copy.node);
+        let request = from_sdk(Request::post(format!("/v2/namespaces/{}", copy.name)), "js", 0);
+        let location =
+            location(send(client, 0, request, &json!({"copy_from_namespace": NAME})).await);
+        for _ in 0..8 {
+            assert_eq!(fetch(client, 0, &location).await, 503);
+        }
+        drop(stall);
+        assert_eq!(fetch(client, 1, &location).await, 200);
+        assert_eq!(copy.read().await, rows);
+        client.insist(client.unique(), &copy.name, &Operation::Delete).await;
+        sleep(ms(400_000)).await;
+        assert_eq!((fetch(client, 1, &location).await, copy.read().await), (503, Answer::Absent));
+    });
+}
+
+fn from_deno(request: Builder) -> Builder {
+    on_runtime(request, "js", ("deno", "2.9.8"), 0)
+}
+
+/// Its first copy stands for one that a node of an earlier release applied.
+#[test]
+fn a_runtimes_deferred_copy_of_a_write_that_was_not_deferred_is_not_applied() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = json!({"upsert_rows": [{"id": 1}]});
+            assert_eq!(post(client, &write, 0).await.status(), 200);
+            change(client, remove(1)).await;
+            let location = location(send(client, 0, from_deno(Request::post(PATH)), &write).await);
+            let reply = send(client, 0, from_deno(Request::get(location)), &Value::Null).await;
+            assert_eq!((reply.status().as_u16(), ids(client).await), (503, Some(vec![])));
+        },
+    );
+}
+
+#[test]
+fn a_repeat_that_cannot_be_held_is_applied_and_an_answered_body_soon_frees_its_memory() {
+    tell(
+        |plan| plan.settings.request_memory_bytes = 32 << 20,
+        async |client| {
+            let memory = client.fleet.node(0).unwrap().namespaces().memory().clone();
+            let half_bytes = memory.largest_bytes(Pool::Requests) / 2;
+            let large = json!({"unknown": "a".repeat(half_bytes as usize)});
+            let held = location(send(client, 0, from_deno(Request::post(PATH)), &large).await);
+            let write = json!({"upsert_rows": [{"id": 1, "note": "a".repeat(4_000)}]});
+            for _ in 0..2 {
+                assert_eq!(post(client, &write, 0).await.status(), 200);
+                assert_eq!(ids(client).await, Some(vec![1]));
+                change(client, remove(1)).await;
+            }
+            assert_eq!(fetch(client, 0, &held).await, 413);
+            sleep(ms(3_000)).await;
+            assert!(memory.held_bytes(Pool::Requests) < half_bytes / 2);
+        },
+    );
+}
+
+#[test]
+fn a_lone_node_that_stops_awaits_no_fetch_once_its_port_is_closed() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let (fleet, write) = (&client.fleet, json!({"deletes": vec![1; 1_000]}));
+            location(send(client, 0, from_deno(Request::post(PATH)), &write).await);
+            let (began, node) = (fleet.world.now(), fleet.node(0).unwrap());
+            fleet.computer(0).unwrap().host().spawn(async move { node.stop().await }).await;
+            assert!(fleet.world.now() < began + ms(5_000));
         },
     );
 }
