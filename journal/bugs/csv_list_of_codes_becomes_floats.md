@@ -16,3 +16,6 @@ Only lists in braces were checked for codes, since other writers quote their str
 ## Fix
 
 A list in brackets with a needless last zero stops the import too, unless its column is declared or is a vector.
+
+A tester of the fix found embeddings of six decimals refused (csv_embedding_is_refused). So only a last zero in the second
+decimal counts, and `[1.100]` is still taken for a float.

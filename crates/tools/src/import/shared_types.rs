@@ -9,9 +9,9 @@ use serde_json::{Value, json};
 use super::types::is_unknown;
 use crate::many::Jobs;
 use crate::remote::Remote;
-use crate::source::{Declarations, Record};
+use crate::source::{Declarations, Record, is_vector_type};
 
-/// The types on which those of `names` that exist agree.
+/// The types on which those of `names` that exist agree, except for vectors.
 pub(super) async fn existing(remote: &Remote, jobs: Jobs, names: Vec<Name>) -> Declarations {
     let shared = Arc::new(Mutex::new(Declarations::new()));
     let job = |name: Name, _| {
@@ -25,7 +25,7 @@ pub(super) async fn existing(remote: &Remote, jobs: Jobs, names: Vec<Name>) -> D
     // A namespace that cannot be read has been named, and must not stop the others.
     let _ = jobs.run("reading types", names, job).await;
     let mut types = std::mem::take(&mut *shared.lock().expect("no holder panics"));
-    types.retain(|_, declaration| !declaration.is_null());
+    types.retain(|_, declaration| !declaration.is_null() && !is_vector_type(declaration));
     types
 }
 
@@ -36,8 +36,6 @@ fn merge(types: &mut Declarations, schema: &Value) {
             let earlier = types.entry(name).or_insert_with(|| json!({"type": type_name}));
             if earlier["type"] != type_name {
                 *earlier = Value::Null;
-            } else if declaration["nullable"] == true {
-                earlier["nullable"] = true.into();
             }
         }
     }

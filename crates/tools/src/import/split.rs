@@ -100,10 +100,9 @@ impl Split {
         }
         let mut shared = self.seen.declarations(existing);
         shared.retain(|name, _| {
-            let may_be_guessed = !["id", VECTOR].contains(&name.as_str())
-                && ![&self.implied, &declared].iter().any(|it| it.get(name).is_some_and(is_vector));
-            (may_be_guessed || existing.contains_key(name))
-                && !declared.get(name).is_some_and(|it| it["type"].is_string())
+            !["id", VECTOR].contains(&name.as_str())
+                && !self.implied.get(name).is_some_and(is_vector)
+                && !declared.get(name).is_some_and(|it| is_vector(it) || it["type"].is_string())
         });
         self.implied.extend(shared);
         Ok(())

@@ -64,13 +64,13 @@ pub(super) fn is_spelt_as_a_float(cell: &str) -> bool {
     cell.parse::<f64>().is_ok_and(|number| number.to_string() == digits)
 }
 
-/// DuckDB writes a list of such codes without quotes: `[1.10, 3.20]`. Floats lose their last zeros.
+/// DuckDB writes a list of such codes without quotes: `[1.10, 3.20]`. Floats lose their last zeros,
+/// unless they are printed with a fixed number of digits, which is mostly greater.
 pub(super) fn may_list_codes(cell: &str) -> bool {
     let mut words = cell.split([',', '[', ']']).map(str::trim);
     words.any(|word| {
         word.ends_with('0')
-            && word.contains('.')
-            && !word.ends_with(".0")
+            && word.split_once('.').is_some_and(|(_, fraction)| fraction.len() == 2)
             && !word.contains(['e', 'E', ' '])
     })
 }
