@@ -76,10 +76,9 @@ impl SavedClaims {
         Ok(if is_news { 2 * READ_INTERVAL } else { Duration::ZERO })
     }
 
-    /// Each prefix that a tenant has had to itself, with a number for that tenant.
+    /// Each prefix that some tenant has had to itself, with a number for each tenant that has it since its last handover.
     pub async fn exclusive(bucket: &Bucket) -> Result<Vec<(String, u64)>, Error> {
-        let claims = read(bucket).await?.into_iter().filter(|it| it.is_exclusive);
-        Ok(claims.map(|it| (it.prefix, it.tenant.0)).collect())
+        Ok(last_holders(&Vec::from_iter(read(bucket).await?)))
     }
 
     async fn refresh(&mut self) -> Result<(), Error> {
@@ -107,6 +106,19 @@ impl SavedClaims {
     }
 }
 
+/// The `claims` are in order.
+fn last_holders(claims: &[Claim]) -> Vec<(String, u64)> {
+    let mut holders = Vec::new();
+    for alike in claims.chunk_by(|one, next| one.prefix == next.prefix) {
+        let most = alike.iter().map(|it| it.handovers).max();
+        if alike.iter().any(|it| it.is_exclusive) {
+            let last = alike.iter().filter(|it| Some(it.handovers) == most);
+            holders.extend(last.map(|it| (it.prefix.clone(), it.tenant.0)));
+        }
+    }
+    holders
+}
+
 async fn read(bucket: &Bucket) -> Result<BTreeSet<Claim>, Error> {
     Ok(list_all(bucket, PREFIXES).await?.iter().filter_map(|it| Claim::parse(&it.key)).collect())
 }
@@ -126,4 +138,17 @@ async fn add(
         saved.insert(claim);
     }
     Ok(has_any)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prefix_that_was_handed_over_is_its_heirs_alone() {
+        let keys =
+            ["a.-0000000000000001", "a.-0000000000000002.1.shared", "b.-0000000000000003.shared"];
+        let claims = keys.map(|key| Claim::parse(&format!("{PREFIXES}{key}")).unwrap());
+        assert_eq!(last_holders(&claims), [("a.".into(), 2)]);
+    }
 }

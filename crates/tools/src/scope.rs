@@ -47,7 +47,7 @@ impl Scope {
         let is_others = |inner: &String| {
             !own.is_empty()
                 && inner.starts_with(&prefix)
-                && !tenants(inner).iter().any(|it| own.contains(it))
+                && !tenants(inner).iter().all(|it| own.contains(it))
         };
         let others = claims.iter().map(|it| it.0.clone()).filter(is_others).collect();
         Self { prefix, others }
@@ -56,5 +56,17 @@ impl Scope {
     /// The prefix of another tenant within it that has `name`, if any.
     pub fn other_tenant_of(&self, name: &Name) -> Option<&String> {
         self.others.iter().find(|it| name.as_str().starts_with(*it))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_inner_prefix_is_spared_though_the_outer_tenant_has_had_it_too() {
+        let claims = [("a-", 1), ("a-b-", 1), ("a-b-", 2), ("a-c-", 1)]
+            .map(|(it, tenant)| (it.into(), tenant));
+        assert_eq!(Scope::new("a-".into(), &claims).others, ["a-b-"]);
     }
 }
