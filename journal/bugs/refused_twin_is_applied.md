@@ -23,3 +23,6 @@ So such a client needs a key to repeat a change after it has lifted the hold.
 With no sign, a node receives the same as from a client that lifts the hold and repeats its change on purpose. That undoes nothing, and must work.
 
 The opposite mistake was fixed with it. A write that its quota had refused got a 409 after other rows were deleted to make room. An owner now remembers which rows have changed since a refusal, for up to 100,000 rows, and applies a repeat that writes none of them.
+
+A refused write can be repeated if other rows alone have changed, but not through such a proxy. A tester showed that its
+twin could otherwise follow a deletion by filter (twin_refused_by_quota_is_applied).

@@ -174,6 +174,28 @@ fn the_twin_of_a_refused_change_is_refused_behind_a_proxy_that_leaves_no_sign() 
 }
 
 #[test]
+fn behind_a_proxy_a_refused_write_is_not_applied_after_other_rows_have_changed() {
+    tell(
+        |_| {},
+        async |client| {
+            let post = |body| {
+                let request = http::Request::post("/v2/namespaces/sums").header("via", "1.1 proxy");
+                super::keys::send(client, 0, request, body)
+            };
+            let at = "2030-01-01T00:00:00Z";
+            let row = serde_json::json!({"upsert_rows": [{"id": 1, "at": at}], "schema": {"at": "datetime"}});
+            assert_eq!(post(row).await, 200);
+            // It is refused for as long as row 1 is too close to tell.
+            let filter = ["at", "Lt", "2030-01-01T00:00:00.0005Z"];
+            let twin = serde_json::json!({"delete_by_filter": filter, "upsert_rows": [{"id": 2}]});
+            assert_eq!(post(twin.clone()).await, 400);
+            assert_eq!(post(serde_json::json!({"delete_by_filter": ["id", "Gte", 0]})).await, 200);
+            assert_eq!(post(twin).await, 409);
+        },
+    );
+}
+
+#[test]
 fn a_refused_write_can_be_repeated_unless_its_own_rows_have_changed() {
     tell(
         |_| {},

@@ -305,6 +305,13 @@ impl GroupCommit {
                 match self.prepare((write, submission.identity), &verdict, reply).await {
                     Ok(Prepared::Later) => return None,
                     Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
+                    // A deletion by filter may have been meant for its rows, and no probe would show that it is late.
+                    Ok(Prepared::Change(..))
+                        if verdict == Verdict::Repeated
+                            && submission.presence.is_some_and(|it| it.is_proxied) =>
+                    {
+                        Err(Error::Repeated)
+                    }
                     Ok(Prepared::Change(schema, resolved)) => {
                         let candidate =
                             Candidate { schema, resolved, identity: submission.identity };
