@@ -49,7 +49,8 @@ impl Scope {
                 && inner.starts_with(&prefix)
                 && !tenants(inner).iter().all(|it| own.contains(it))
         };
-        let others = claims.iter().map(|it| it.0.clone()).filter(is_others).collect();
+        let mut others = Vec::from_iter(claims.iter().map(|it| it.0.clone()).filter(is_others));
+        others.dedup();
         Self { prefix, others }
     }
 
