@@ -4,7 +4,7 @@
 //!
 //! A damaged head may have any size, or be missing. So a name is left out only if its floor agrees, by a
 //! size that no other floor can be cut to, or else once the floor or the head has been read. One that has
-//! lost both is still among the used names.
+//! lost both is still among the used names, and one whose floor is from an earlier life has a live key.
 //!
 //! If the floor disagrees because it lags, it is raised first, or an older head could undo what was listed.
 //!
@@ -124,10 +124,11 @@ async fn add_existing(
     limit: usize,
 ) -> Result<(), Error> {
     let (room, reads) = (limit - names.len(), &bucket.sparing());
-    let judge = |Candidate { name, head_says, floor_says, is_noted, has_live_key }| async move {
+    let judge = |Candidate { name, head_says, floor_says, is_noted, has_live_key, life }| async move {
         let is_listed = match (head_says, floor_says) {
             (Some(true), Some(true) | None) => true,
             _ if has_live_key && has_live_head(reads, &name).await? => true,
+            _ if outlives_its_floor(reads, &name, life).await? => true,
             (Some(false), _) if wanted.with_deleted && was_deleted(bucket, &name).await? => true,
             (Some(false), Some(false)) if Floor::confirms_deletion(bucket, &name).await? => false,
             _ => may_exist(host, bucket, &name).await?,
@@ -149,6 +150,26 @@ async fn add_existing(
 async fn has_live_head(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
     let head = bucket.get(&paths::head(name)).await.map_err(unreachable)?;
     Ok(head.is_some_and(|it| Head::exists_by_size(it.body.len() as u64)))
+}
+
+/// Whether the head is damaged, and a live key names a `life` that began after the floor was saved.
+async fn outlives_its_floor(
+    bucket: &Bucket,
+    name: &Name,
+    life: Option<u64>,
+) -> Result<bool, Error> {
+    if life.is_none() {
+        return Ok(false);
+    }
+    match SavedHead::read(bucket, name).await {
+        Ok(None) | Err(Error::Damaged(_)) => {}
+        Ok(Some(_)) | Err(Error::Unsupported(_)) => return Ok(false),
+        Err(error) => return Err(error),
+    }
+    match Floor::read(bucket, name).await {
+        Err(Error::Damaged(_) | Error::Unsupported(_)) => Ok(true),
+        floor => Ok(floor?.is_some_and(|it| it.replacements.is_some() && it.replacements < life)),
+    }
 }
 
 /// False for a name that has been claimed, but never was a namespace, unless a restore has begun to fill it.

@@ -25,7 +25,7 @@ use crate::paths;
 /// Reads are held for 10 s, and this leaves time for the reply. It also bounds the wait for one page of keys.
 pub(super) const SHORT_PAGE_TIME: Duration = Duration::from_secs(9);
 
-/// Each takes three requests, so these are half of all the listings that a process may have in flight.
+/// Each takes four requests, so these are two thirds of all the listings that a process may have in flight.
 const MAX_SPANS_AT_ONCE: usize = 64;
 /// A round lists at most this many pages for each that has been listed, which bounds those listed in vain.
 const GROWTH: usize = 8;
@@ -33,7 +33,7 @@ const GROWTH: usize = 8;
 const SPARSE_ONE_IN: usize = 4;
 /// A listing does without the live keys, unless it learns within this time that they are complete.
 const MAX_TIME_TO_ASK: Duration = Duration::from_secs(2);
-const HEAD_FOLDERS: [&str; 3] = [paths::HEADS, paths::FLOORS, paths::NAMES];
+const HEAD_FOLDERS: [&str; 4] = [paths::HEADS, paths::FLOORS, paths::NAMES, live_keys::FOLDERS[0]];
 
 /// The names that a listing is of.
 #[derive(Clone, Copy)]
@@ -71,6 +71,8 @@ pub(super) struct Candidate {
     pub is_noted: bool,
     /// It was found by that, so nothing is known of its head or its floor.
     pub has_live_key: bool,
+    /// The latest that its live keys name.
+    pub life: Option<u64>,
 }
 
 /// What one page has brought.
@@ -246,10 +248,19 @@ impl Span {
             let [head, floor, note] = if has_live_key { [None; 3] } else { [0, 1, 2].map(size) };
             let [head_says, floor_says] = [head, floor].map(|size| size.map(Head::exists_by_size));
             live += usize::from(head_says != Some(false));
-            let is_deleted = head_says == Some(false) && floor == Some(DELETED_FLOOR_BYTES);
+            let life = if has_live_key { size(0).max(size(1)) } else { size(3) };
+            let is_deleted =
+                head_says == Some(false) && floor == Some(DELETED_FLOOR_BYTES) && life.is_none();
             if (!is_deleted || source.wanted.with_deleted) && (source.wanted.filter)(&name) {
                 let is_noted = has_live_key || note == Some(note_bytes);
-                self.found.push(Candidate { name, head_says, floor_says, is_noted, has_live_key });
+                self.found.push(Candidate {
+                    name,
+                    head_says,
+                    floor_says,
+                    is_noted,
+                    has_live_key,
+                    life,
+                });
             }
         }
         Ok(Yield { names, live, candidates: self.found.len() - found_before })
@@ -258,16 +269,17 @@ impl Span {
 
 /// One page of the objects in a folder.
 struct Sizes {
-    /// By the name of their namespace.
+    /// By the name of their namespace. Live keys are empty, so for those it is the latest life.
     sizes: BTreeMap<String, u64>,
     is_full: bool,
 }
 
 async fn list_sizes(
-    Source { bucket, prefix, lists_live_keys, .. }: Source<'_>,
+    Source { bucket, prefix, .. }: Source<'_>,
     folder: &str,
     after: Option<&str>,
 ) -> Result<Sizes, Error> {
+    let lists_live_keys = live_keys::FOLDERS.contains(&folder);
     let after = after.map(|name| match lists_live_keys {
         true => live_keys::end_of(folder, name),
         false => format!("{folder}{name}"),
@@ -276,8 +288,16 @@ async fn list_sizes(
     let page = page.map_err(unreachable)?;
     let size = |it: &Listed| {
         let file = it.key.strip_prefix(folder)?;
-        let name = if lists_live_keys { file.split_once(live_keys::SEPARATOR)?.0 } else { file };
-        Some((name.to_owned(), it.bytes))
+        if !lists_live_keys {
+            return Some((file.to_owned(), it.bytes));
+        }
+        let (name, life) = file.split_once(live_keys::SEPARATOR)?;
+        Some((name.to_owned(), life.parse().unwrap_or(0)))
     };
-    Ok(Sizes { is_full: page.len() == PAGE_KEYS, sizes: page.iter().filter_map(size).collect() })
+    let mut sizes = BTreeMap::new();
+    for (name, size) in page.iter().filter_map(size) {
+        let greatest = sizes.entry(name).or_insert(size);
+        *greatest = size.max(*greatest);
+    }
+    Ok(Sizes { is_full: page.len() == PAGE_KEYS, sizes })
 }

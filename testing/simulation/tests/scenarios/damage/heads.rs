@@ -436,9 +436,8 @@ fn a_namespace_stays_in_the_listing_though_its_head_and_its_floor_are_both_cut_s
     });
 }
 
-/// The two are then just like those of a deleted namespace whose head is damaged.
+/// Only its live key tells it from a deleted namespace whose head is damaged.
 #[test]
-#[should_panic(expected = "known bug unlisted_head")]
 fn a_namespace_stays_in_the_listing_though_its_head_is_cut_short_and_its_floor_shows_a_deletion() {
     tell_afresh(async |rig| {
         rig.append(NAME, 0..1).await;
@@ -449,7 +448,7 @@ fn a_namespace_stays_in_the_listing_though_its_head_is_cut_short_and_its_floor_s
         let head = rig.world.storage.read(HEAD).unwrap();
         rig.replace(HEAD, Some(head.slice(..head.len() - 1)));
         rig.replace(FLOOR, deleted);
-        assert!(rig.is_listed(NAME).await, "known bug unlisted_head: it is left out");
+        assert!(rig.is_listed(NAME).await);
     });
 }
 
