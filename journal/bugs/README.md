@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 572: 13 open, 23 partly fixed, 535 fixed, 1 refuted.
+There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -20,7 +20,6 @@ There are 572: 13 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries until a peer has told it |
-| [unlisted_head](unlisted_head.md) | partly fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
@@ -33,6 +32,7 @@ There are 572: 13 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [survivor_waits_out_back_off](survivor_waits_out_back_off.md) | partly fixed | lost service | When the winner of a split died, the loser waited out its longest back-off |
 | [throttled_tenant_stalls_others](throttled_tenant_stalls_others.md) | open | lost service | One tenant's throttled objects stall every other tenant's writes |
+| [two_losses_after_a_restart](two_losses_after_a_restart.md) | partly fixed | lost service | Two losses just after a restart or a pause needed an operator |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
 | [deleted_rows_still_fill_quota](deleted_rows_still_fill_quota.md) | partly fixed | broken promise | Deleted rows filled a quota, and can still be billed |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
@@ -43,6 +43,7 @@ There are 572: 13 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | open | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
+| [split_gives_ids_two_types](split_gives_ids_two_types.md) | open | broken promise | `--namespace-column` gave new namespaces another type of id or vector |
 | [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
 | [ack_after_rollback](ack_after_rollback.md) | fixed | lost data | An owner went on acknowledging writes after its namespace had been rolled back |
 | [adopt_turns_features_off](adopt_turns_features_off.md) | fixed | lost data | The repair of an old roster turned features off, and so undo |
@@ -269,6 +270,7 @@ There are 572: 13 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [ts_copy_gets_deleted_source](ts_copy_gets_deleted_source.md) | fixed | wrong answer | A new copy that is deferred can get the rows of an abandoned copy's deleted source |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [typeset_signs](typeset_signs.md) | fixed | wrong answer | Under `legal`, `®`, `№` and `œ` hid a phrase |
+| [unlisted_head](unlisted_head.md) | fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [usage_counts_twice](usage_counts_twice.md) | fixed | wrong answer | A write whose resend was also answered counted twice in the usage |
 | [verify_beside_a_copy](verify_beside_a_copy.md) | fixed | wrong answer | `freshet verify` can call a sound namespace damaged if a copy fills it meanwhile |
 | [verify_passes_damage](verify_passes_damage.md) | fixed | wrong answer | `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served |
@@ -453,6 +455,7 @@ There are 572: 13 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [refusals_stop_writes](refusals_stop_writes.md) | fixed | lost service | Without a lease, fifteen refused requests a second stalled a namespace's writes |
 | [refused_witness_evicts_node](refused_witness_evicts_node.md) | fixed | lost service | A node that refused two peers was evicted again and again, though another reached it |
 | [released_before_its_fold](released_before_its_fold.md) | fixed | lost service | Beyond `--max-open-namespaces`, some namespaces were never indexed |
+| [reload_fails_for_a_day](reload_fails_for_a_day.md) | fixed | lost service | An SDK that loaded the same rows again within a day got a final error after each 429 |
 | [reopened_spread_becomes_one_segment](reopened_spread_becomes_one_segment.md) | fixed | lost service | An idle spread namespace was merged into one segment |
 | [repeated_pauses_starve_queries](repeated_pauses_starve_queries.md) | fixed | lost service | A node that was paused again and again answered no query |
 | [requests_set_a_backlog_aside](requests_set_a_backlog_aside.md) | fixed | lost service | A sound namespace was set aside because requests held its new owner's memory |
@@ -481,7 +484,6 @@ There are 572: 13 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [token_expires_by_time_of_day](token_expires_by_time_of_day.md) | fixed | lost service | A deferred change was refused after four minutes, or if clocks differed |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [trial_dropped_while_failing](trial_dropped_while_failing.md) | fixed | lost service | A node that could not read segments went back to work after 30 s |
-| [two_losses_after_a_restart](two_losses_after_a_restart.md) | fixed | lost service | Two losses just after a restart needed an operator |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
 | [upgrade_refuses_keywords](upgrade_refuses_keywords.md) | fixed | lost service | After an upgrade, a large idle namespace refused keyword queries |
 | [upload_note_too_long](upload_note_too_long.md) | fixed | lost service | On MinIO, no segment of 32 MiB or more could be saved |
@@ -564,7 +566,6 @@ There are 572: 13 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [small_owner_collects_nothing](small_owner_collects_nothing.md) | fixed | broken promise | Deleted rows stayed in the bucket if their owner could not hold an earlier owner's last entry |
 | [small_slips_at_the_edges](small_slips_at_the_edges.md) | fixed | broken promise | Headers could pass their limit, a star allowed no gzip, and `freshet key` could panic |
 | [sound_hold_is_called_damaged](sound_hold_is_called_damaged.md) | fixed | broken promise | A sound hold was reported as damaged |
-| [split_gives_ids_two_types](split_gives_ids_two_types.md) | fixed | broken promise | `--namespace-column` gave new namespaces another type of id or vector |
 | [split_import_gives_clashing_types](split_import_gives_clashing_types.md) | fixed | broken promise | One column got different types in the namespaces of one import |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
