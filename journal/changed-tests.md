@@ -294,3 +294,79 @@ No promise in [the list](../testing/promises.md) was reworded or removed when th
 | `1281a338`, `5d3612bc` stage a follower in doubt, a slow clock and a returning sponsor (not marked) | The staging of three tests | As strict or stricter |
 | `17a967ce` Move the tests of filters on words (not marked) | Every line of the tests moved unchanged | As strict |
 | stage three planted bugs; the fuzzer makes its namespace again with a count of 0 | Changes with neither header now leave receipts, so seeds seldom or never caught `release-forgets-purge` and `skipped-write-unproved`. Scenarios now must, and so for `list-ignores-first-entry` | No second reader |
+
+## Since `d4055e85`
+
+Someone who wrote none of these read each, and ran none.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `8d3daf9c` hold a resent copy to a source that was created during its call | The seeds take the first life that any attempt sees | Stricter. It mends `908d1527` |
+| `74633407` (not marked) | The description of `apply-abandoned-attempt` now says what `bf5ebd55` made of it | As strict as that commit, which is still **looser**: no planted bug drops the probe of a connection |
+| `0075b589` Plant two bugs for changes with neither header again (not marked) | `delete-unproved` and `absent-write-unproved` act on such changes again | As strict: they reach the requests that they first did |
+| `4c86cf50` the fuzzer says that it makes its namespace again on purpose | Its own setup sends a count of 0 | As strict. The fuzzed requests and the checks are the same |
+| `046e20e0` catch three more planted bugs by scenarios | Three bugs leave the hunt, each for a scenario that must fail with it | As strict. No other bug left `caught.toml`. The review did not run them |
+| `2400fd93` the owner's clock goes back too | All clocks go back a minute, since a copy now waits for its `as_of` | Follows that change, with both assertions. Stricter for an owner that stays |
+| `cdfc4dd4`, `19bc9b82`, `cde73477` five tests are no longer expected to fail | Only the markers went | Stricter |
+| `19ea8ac2` SDK requests name their runtime | The known bug's test must pass for two runtimes, with a small and a large body | Stricter. Its old steps go on in the test of a late copy |
+| `cd3a6de1` two bugs of copies must be fixed, and a copy is deferred before it runs | Two markers went. The deletion falls during the first fetch, which must get a 503 | Stricter, and follows the deferral of every copy |
+| `7718a07e` pages fit however a namespace is divided | The marker went, and each page must also be one node's | Stricter |
+| `f5110930`, `be781c7a` known bugs of text and of `import` are fixed, and any vector compares with null | Four markers went. Initials are sought after 8,900 runs, and 10,000 must get a 413. Other refusals replace that of `Eq null` | Stricter about highlights and the import's error. The rest follows the new limit and the new comparison |
+| `33927083` Record the costs (not marked) | Vector queries allocate 1.6 kB more, and 3.7 kB at a pinned follower | Follows the fix of pages. The tolerance is still 3%, and no count of requests or rows moved. Writes and idle nodes were recorded up to 0.8% higher too |
+| `46ed9bb4` Save a deletion's record in the bucket while its log fails (not marked) | With a broken file, a deletion gets a 200 and its record must outlast a kill. It must be refused if the bucket takes no record | Follows the fix, and as strict about the promise |
+| `bee1cb9a`, `019aaeba` Weigh deleted rows (not marked) | The marker went, and deleting small rows must make no room | Stricter. What is left of the bug has its own test |
+| `10d82b11` Stop a follower's peek (not marked) | A log of 3,000 entries is tried too, and requests are counted | Stricter. With 300 entries, no refusal is allowed, as before |
+| `e5c273a5` End the process when an endless loop returns (not marked) | One more case | Stricter |
+| `9e0ae189` after a loss of receipts, only a key with a count of 0 is applied | Two more kinds of attempt must be refused in a gap, and applied after it. Repairing deletions have a count. One marker went | Stricter about duplicates, and follows the new rule. **Looser** in one place: all three attempts of a client that has hung up are now refused without a probe, so that story passes with no probe at all. Add one with a key and a count of 0 |
+| `9e0ae189`, `2b81b47d` the rig's first attempt gets a key | In every story of damage, a call with no key that is told "unknown" or "overtaken" is sent again with one | **Looser**: a plain change that is refused for no reason, as when no receipt was lost, now passes. Do so only in the stories that lose receipts |
+| `59da8fd5` first attempts in a gap of the receipts carry keys | The probes' requests, and a purge and a reload after a revocation, have keys | The probes' tests are as strict. **Looser** for the namespace that was fully indexed, which should have no gap and need no key. Send the key only for the other |
+| `93871fac` Simulate every kind of change on the same names (not marked) | CI runs 300 more seeds, and the simulated store knows customers' keys | Stricter. Seeds below 10^19 keep their workload |
+| `5aa16fce` the simulation no longer reads a block's header as cells of the last row | Decoding stops at a cell with no value | As strict, and the check was wrong: a null has no cell, and every other value has a tag |
+| `fe8408c0` a frozen router's client has hung up | The marker went. One router holds a write on a closed connection, where five held one each on open ones | The hang-up is right, since a write whose client still waits may be applied. **Looser** in its workload: four of the five routers are no longer tried, and most of those do not ping the owner. Send it through all |
+| `fe8408c0`, `ae7f7f68` Go's deletion is deferred, and urllib3's copy spares a namespace | One marker went. Go's first attempt is no longer among those that must not be deferred | Follows the deferral of all six SDKs. **Looser** in one place: nothing shows that an unknown SDK is not deferred. Add one |
+| The testers' checkers: pins, the admin key, and requests given up as deadly | Repeated pins have a key. Any harmless request that is refused for good fails the run | Stricter. No 409 is excused |
+| The testers' checkers: holds, and restores | A prefix must leave out holds and show all else. A `--rekey` that matches nothing is dropped, and the judge checks that it matched nothing | Follows the manual of `046e20e0`. **Looser** than today's: it requires a prefix to show a lifted hold that is locked again, unless that is a branch |
+| The testers' checkers: a refusal that asks for a count | The client sends a new key with a count of 0, and the judge requires a recent deletion under a revocation | Follows the announced refusal. **Looser** for a key with an earlier attempt in doubt: if that was applied and its receipt forgotten, the change is made again unnoticed |
+| The testers' checkers: the request id of a fetch | It must be that of the deferred call | **Looser**: it requires the very bug that `c9ef933d` fixes. The old check was right |
+| `1ef60983` hold the abandoned write at every frozen router, and try a language that is not deferred | All five routers must refuse it | Stricter. It mends both faults of `fe8408c0` |
+| `9f2d1429` only stories that lose receipts add keys, and a probe must stop a keyed first attempt | Five stories ask the rig for that. The indexed namespace gets no key | Stricter. It mends `9e0ae189`, `2b81b47d` and `59da8fd5`. The repair by deletion still may add a key whichever object was harmed |
+| `207bf028` add cases of doubtful letters and of spanning matches | More cases | Stricter |
+| `9c68c9f3` Mark the ports that Python's tests reserve (not marked) | The setup only | As strict |
+| `85b78f4d` a lifted hold gets a 200, and one marked id is sought in receipts | A 200 with true metadata is required, where a 500 was required or allowed. A keyed resend must get the same reply | Stricter, and follows the fix. It mends `5f4ca86e` |
+| `79353c0c` plant six bugs again, each with a staged test | A unit test can now catch a planted bug | Stricter. None was dropped, and it mends `bf5ebd55`. The probe's bug is caught only with `9f2d1429` |
+| `62852201` seeds undo just after an upgrade | Upgraded seeds rewind and undelete once every node knows of `format-6` | Stricter. The other seeds have it on from the start |
+| `594cbfe8`, `ef038d89` excuse no 429, try the outage's 6 s with no header, and 900 ms again | An excuse went, a limit is as it was, and two tests are new | Stricter |
+| `2d36fc60` stage the segment that lands after a purge | A known bug's test holds an upload, where it drew late ones by chance | As strict. The purge must first leave nothing |
+| `dce99662` List a name whose head is damaged (not marked) | A marker went | Stricter |
+| `c3137fb1` Let a simulated process outlive a loop that returns (not marked) | A vital loop that returns no longer fails a simulation. A planted bug follows a new signature | As strict as at `046e20e0`, but **looser** than `e5c273a5`: such a return now ends a real process, and no seed or scenario would show it. Excuse only the loop that is meant to end its process |
+| `5cadee99` fail the simulation again when an endless loop returns | Only a process that cannot rejoin may end its loop | Stricter. It mends `c3137fb1` |
+| The testers' checkers, after this review | The old check of request ids is back, a hold that is locked again must be left out, and a call in doubt gets no new key | Stricter. This mends all three |
+| `c0354334` a change that has ended no longer blurs the effect of its repeat | A new unit test expects the later change's effect once the first is over a day old | As strict, and the test was wrong: it is still exact, and nothing is promised beyond that day |
+| `36baacfc` stage the dropped probe where nothing else refuses the attempt | Another scenario catches it, and three hunts start from other seeds | As strict. No planted bug was dropped. The review did not run them |
+| `fa82214d`, `16252e47`, `92cb68f5` share steps with tests of known bugs, and add cases | The old cases keep their steps and checks | As strict or stricter |
+| `9785df3d`, `07671d1f` Undo the spare places in the bucket's queue, and the sharing of vectors' types (not marked) | The tests of two withdrawn fixes are now expected to fail | Follows their withdrawal. Both bugs are listed as open, and neither test existed at `046e20e0` |
+
+### What became of the tests that were loosened earlier
+
+| Row | What became of it |
+|---|---|
+| `bf5ebd55` | Restored: `presence-unprobed` is planted, and fails its staged scenario |
+| `e096cba7` | The seeds are unchanged. A passing scenario and an expected failure were added (refused_twin_is_applied) |
+| `5f4ca86e`, `98100986` | Restored: a lift must get a 200 with true metadata (system fixed), and a new test finds one marked id only in receipts under the key. `assert_under` still passes over small receipts. Two scenarios that required the 500 now require the 200, and a keyed resend the same reply |
+| `5b846c3f` | Restored: the 6 s limit is tried with no header too. It failed, and the system was fixed |
+| `cc6629a8` | Was staged already. `release-forgets-purge` was seen to fail its scenario |
+| `2a0dfa12` | Restored earlier, by `1d1ffbf6` |
+| `b87f7801` | **Not restored.** With the old limits and no lease all three fail: 689 ms with sponsors and 989 ms without (limit 500), 1.505 s (1.5), and a 503 for a 429 from the evicted node. No fix of the system was attempted. 989 ms is over even today's 700 ms, under FRESHET_SPONSORS=0, which CI does not run |
+| `5e7aa739` | **Not restored**, not tried |
+| `d48c3221` | Restored: `backup-stops-at-a-seal`, with a new staged scenario |
+| `part_sponsors` | **Not restored.** The story still fails with sponsors (seed 0). scripts/test blames misled_pair_stops_sound_node, which was not traced |
+| `e49c4186` | 900 ms is restored. 60 PUTs is **not** (seed 2 makes 60.4). 303 PUTs and 25,000 MiB were not tried |
+| `5c9f2ba3` | A new test bounds what `offset` misses across indexing: 10 of 2,000 rows. It does not require an exact fit |
+| `57388391` | Restored: `sponsors-land-out-of-order` fails a unit test. scripts/plant-bugs now runs those too |
+| [Restore points](restore-points.md) | Restored: `loan-ends-when-taken-up`, staged |
+| `2c982c73` | Restored: `probe-head-against-last-slot-alone` fails a unit test. The seeds still hunt the wider one |
+| `d6314afd` | Restored as it was |
+| `2d01b029` | Restored: upgraded seeds undo once every node knows of `format-6`. The 250 upgraded fixed seeds pass. That commit had also dropped `undelete-no-recheck`, which is back and staged |
+| `41144907` | Partly mended earlier, as its later row says. Unchanged |
+| `7bdf3e0d`, `fb464ec9` | Unchanged: the expected failure is the open bug lost_last_entry |
+| `90bf5885`, `249637e1`, `07757009`, `180c601f`, `a7e9284e`, `852d3f7f`, `af2d7d3c`, `97d580b6`, `3641923c`, `b37a663f`, `adeb042d` | **Not restored**, not tried |
