@@ -78,13 +78,26 @@ Both also failed K25, X4 and X8, and 730003 failed X6, N11 and W8. The samples t
 | Deferrals, keys and the audit log | Eight: five came from the fix of `runtime_copies_a_write`, and three were holes in fixes | 11,000 calls of three SDKs through a rolling upgrade. 8,800 conditional changes under faults. 30 deletions' records through a kill with no log |
 | Answers, imports and backups | Six: three came from fixes, and three were holes | 1,200 vectors' pages, spread and with mixed builds. 969 queries with highlights. Four kinds of drill |
 | Digests, gaps and overloads | Six: four came from fixes, one was a hole, and one [fix did not work](bugs/throttled_tenant_stalls_others.md) | 84 kinds of late resend, most of them in six kinds of cluster |
+| Later resends, erasure and imports | Five: four came from fixes, and one was a hole. One [fix was undone](bugs/split_gives_ids_two_types.md) | The Python SDK and plain clients through nginx and six restarts. Nine forms of encrypted copy. Backups with a clock that was a day off |
+
+The records were checked again after all but the last few fixes, with checkers that a reviewer had made stricter.
+
+| Seeds | Checker | Result |
+|---|---|---|
+| 820002, 820006 | newer, without sponsors and with a lease | held |
+| 820001 | newer, with sponsors and known resends | failed: `upload_outlasts_receipts`, for a key with no count |
+| 820009 | newer, with late counted resends | failed: 66 refusals in the five minutes after deletions under a revoked key. All 44 late resends changed nothing |
+| 820003, 820007 | older, with sponsors and with a lease | held |
+| 820005 | older, with neither | failed: `innocent_resend_refused`, four times |
+| 820004, 820008 | late copies | held |
 
 One find was left as it is. `format-7` has gained optional fields since `046e20e0`, which is no release, and a node of that
 build gives a 503 for a namespace that has them.
 
 Leads that nobody followed: an overflow under `Saturate` or `Decay` gives tied scores; `VectorDist` across namespaces takes
 another vector's metric; `verify` misses lost digests; a rival restore's orphans can lie outside the customer's key;
-`erase` counts a 429 as an attempt; two processes under `--presume-dead-after` have a quorum of one.
+`erase` counts a 429 as an attempt; two processes under `--presume-dead-after` have a quorum of one; a backup
+with a fast clock may prune under a running restore; a long copy that ends between attempts may be billed nothing.
 
 ## What the fixes cost the headline
 

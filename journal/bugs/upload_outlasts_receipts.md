@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** wrong answer
 - **Test:** `a_resend_undoes_nothing_however_long_its_call_was_stuck` in `testing/simulation/tests/scenarios/resends.rs`; `a_resend_is_recognised_an_hour_after_its_namespace_was_released`, `a_resend_is_recognised_an_hour_later_by_another_node` in `testing/simulation/tests/scenarios/repeats.rs`; `a_late_resend_undoes_nothing_in_a_later_life_of_its_name_whoever_owns_that`, `a_digest_lasts_for_a_day_and_is_then_collected_unprompted` in `testing/simulation/tests/scenarios/digests.rs`
-- **Left:** `AsyncTurbopuffer` puts no time limit on an upload. If a large write's reply is lost, and the network then stalls its resend for over a day, the next resend is applied again, even under a key. Five minutes are enough if its receipt was [lost](deletion_forgets_receipts.md), as by a deletion under a revoked key, which a table in memory covered before the digests replaced it (revoked_log_is_never_digested). Limit the whole call, as with `asyncio.timeout(240)`. `a_resend_is_recognised_two_days_later` is expected to fail.
+- **Left:** `AsyncTurbopuffer` puts no time limit on an upload. If a large write's reply is lost, and the network then stalls its resend for over a day, the next resend is applied again, even under a key. Five minutes are enough if it has a key but no retry count, or if its receipt was [lost](deletion_forgets_receipts.md), as by a deletion under a revoked key, which a table in memory covered before the digests replaced it (revoked_log_is_never_digested). Limit the whole call, as with `asyncio.timeout(240)`. `a_resend_is_recognised_two_days_later` is expected to fail.
 
 ## How it showed
 

@@ -103,3 +103,9 @@ The case that damages each object in turn was run on `3ac7efde`. Deleting and re
 Those were listed under lost entries of a long log. All 72 cases of that state passed when they were run again on quiet cores.
 
 Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). Only an old head beside a damaged, lost or old floor gave wrong answers, as described above. It also found [foreign_floor_merged](foreign_floor_merged.md).
+
+## A later attempt
+
+Listing in the background after a claim or a 404 was built again, for this and [missing_head](missing_head.md). It noticed the damage within 8 s, though the first answers were still wrong.
+It was left out, since `either_repair_works_for_another_clusters_last_entry_beside_a_lost_floor` then failed, for a reason that was not traced.
+An earlier form also failed `a_node_that_is_led_to_a_copy_in_an_outage_stops_no_other` and `the_first_states_are_kept_though_their_owner_dies_before_the_head_says_that_they_exist`, on one seed each. Those may be other bugs.
