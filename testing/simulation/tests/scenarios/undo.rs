@@ -353,7 +353,8 @@ fn legal_holds_that_were_made_of_each_other_can_both_be_purged() {
         };
         let remove = async |name| {
             for change in [Operation::SetReadOnly(false), Operation::Delete] {
-                let attempt = client.send_numbered(0, name, &change, 0, CALM_PATIENCE).await;
+                let attempt =
+                    client.attempt(0, name, &change, Some(client.unique()), CALM_PATIENCE).await;
                 assert_eq!(attempt, Attempt::Answered(Answer::Yes));
             }
         };

@@ -112,6 +112,8 @@ impl Rig {
             let (node, request) = (node.clone(), request.body(body).unwrap());
             let reply = host.spawn(async move { node.handle(request).await }).await;
             if reply.status() == 409 && key.is_none() && !has_count {
+                // Only a key shows that a second deletion is new.
+                key = (method == "DELETE").then(|| format!("{:?}", self.world.now()));
                 has_count = true;
                 continue;
             }
