@@ -308,6 +308,10 @@ fn a_late_attempt_with_neither_header_is_dropped_and_a_repeat_under_a_key_is_app
                 send(&remove(1)).await;
                 meanwhile.happen(client).await;
                 let late = client.send_abandoned(client.any_node(), OTHER, &write, None).await;
+                // A router that has only just met the owner probes first, and finds its client gone.
+                assert!(matches!(late, Attempt::Refused(409 | 503)), "{meanwhile:?}: {late:?}");
+                let late =
+                    client.attempt(client.any_node(), OTHER, &write, None, CALM_PATIENCE).await;
                 assert_eq!(
                     (late, ids(client).await),
                     (Attempt::Refused(409), Some(vec![])),
