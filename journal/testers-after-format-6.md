@@ -114,3 +114,18 @@ with a fast clock may prune under a running restore; a long copy that ends betwe
 | | `823f3720` | 19,655 | 20,985 | 4.0 | missed | 1,081 | 0 | 17.2 |
 
 The noise is larger than any difference in queries. Why the newer build missed three writes is not known.
+
+`16252e47` has all but the last few fixes, and was timed in the same way.
+
+| Run | Build | Answered/s | Queries missed | p50 | p99 | Hot writes' p99 | Hot writes missed | Node cores |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | `f7ab0146` | 16,737 | 196,678 | 31.0 | missed | 1,098 | 0 | 19.6 |
+| | `16252e47` | 12,767 | 432,892 | 108 | missed | 1,393 | 1 | 15.3 |
+| 2 | `f7ab0146` | 19,968 | 0 | 37.9 | 221 | 1,294 | 0 | 21.8 |
+| | `16252e47` | 19,984 | 0 | 12.9 | 77 | 500 | 1 | 20.0 |
+| 3 | `f7ab0146` | 20,000 | 0 | 9.5 | 64 | 381 | 0 | 19.5 |
+| | `16252e47` | 20,017 | 0 | 7.3 | 51 | 336 | 2 | 18.8 |
+
+In each run the cores waited 279 to 854 s in all for the host, so noise again decides the queries. But only the newer builds
+miss writes, one or two of 240,000. A guess, by reading: the benchmark's first attempts have neither a key nor a count, so
+deleting one id twice gets the new 409.
