@@ -346,6 +346,14 @@ Someone who wrote none of these read each, and ran none.
 | `fa82214d`, `16252e47`, `92cb68f5` share steps with tests of known bugs, and add cases | The old cases keep their steps and checks | As strict or stricter |
 | `9785df3d`, `07671d1f` Undo the spare places in the bucket's queue, and the sharing of vectors' types (not marked) | The tests of two withdrawn fixes are now expected to fail | Follows their withdrawal. Both bugs are listed as open, and neither test existed at `046e20e0` |
 
+These came after that review, and the reasons are their author's.
+
+| Commit | What changed | Why |
+|---|---|---|
+| `f42233a0` | Three stories that delete one name again send a key | They failed, since a count of 0 no longer shows that a deletion is new |
+| `a6f34ab0` | A late attempt on a closed connection may get a 503 or a 409. A further one, on an open connection, must get the 409 | It failed with sponsors, since a router that has just met the owner now probes first |
+| run 400 more fixed seeds | CI runs and hunts with 2,400 seeds. `release-forgets-retention` is staged | The first 2,000 no longer caught that bug, nor `joined-not-found`, which seed 2,349 does |
+
 ### What became of the tests that were loosened earlier
 
 | Row | What became of it |
