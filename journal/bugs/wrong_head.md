@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `an_older_head_whose_floor_is_lost_is_damage`, `an_older_head_whose_floor_is_lost_is_shown_up_by_a_later_owners_log` and `verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected` in the first file; `the_guide_gets_back_both_the_old_rows_and_those_written_on_top_of_a_wrong_head` in `testing/simulation/tests/scenarios/damage/recovery.rs`
-- **Left:** A head that goes back together with its floor is believed, unless the next epoch's first entry or seal is still there, until its owner, a sweep or the census has listed the namespace, within about an hour. It then gives errors. The newer segments are kept, and so is what was written meanwhile. If they are lost too, or there are none, as after a change of settings, nothing can notice an old head whose floor is old or lost. `an_older_head_is_noticed_even_beside_its_own_floor` is expected to fail.
+- **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `an_older_head_whose_floor_is_lost_is_damage`, `an_older_head_whose_floor_is_lost_is_shown_up_by_a_later_owners_log` and `verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected` in the first file; `the_guide_gets_back_both_the_old_rows_and_those_written_on_top_of_a_wrong_head` in `testing/simulation/tests/scenarios/damage/recovery.rs`; `after_a_full_stop_the_very_first_request_is_refused`, `a_running_cluster_notices_seconds_after_the_first_request` and `no_follower_stands_in_for_the_owner_of_a_head_that_was_put_back` in `testing/simulation/tests/scenarios/damage/put_back.rs`
+- **Left:** A head that is put back with its floor while the cluster runs is believed until the next claim's listing has come back, normally in a second or two. After a full stop, that is so only while a listing takes over 5 s. It then gives errors. The newer segments are kept, and so is what was written meanwhile. If no newer object is left, nothing can notice. `a_running_cluster_never_answers_from_a_head_that_was_put_back_with_its_floor` is expected to fail.
 
 ## How it showed
 
@@ -32,7 +32,12 @@ A claim also reads the first slot of the epoch that it begins, beside its swap. 
 Whatever is written on top of a wrong head stays in the bucket beside the wrong head, and [the guide](../../docs/operating/repair.md#repairing-a-namespace) says how to get it back. The test in `recovery.rs` refuses listings until such writes are indexed,
 and follows the guide to get back both histories, though without adopting or exporting.
 
-**What remains.** Beside its own floor, and with that slot empty, an old head is noticed only by a listing, and no request waits for one. Until then its owner answers from old state and takes writes, but [deletes nothing that it inherited](old_head_gets_objects_collected.md).
+Every claim [lists the namespace](../../crates/ownership/src/registry/listing_check.rs) beside its swap. So does a follower that stands in for an owner which cannot be fenced, and a 404 that rests on a deleted head.
+After a full stop, requests wait for that listing, so nothing is answered from an old head or written on top of it. Otherwise it is judged in the background.
+
+**What remains.** Only a listing can tell, as the end of the next section shows. So a request that is answered before one has come back is answered alike under the old head and a current one.
+A takeover in a running cluster is promised not to wait for a listing, and a cluster must serve while listings fail. In those two cases the owner answers from old state and takes writes until the listing ends, but [deletes nothing that it inherited](old_head_gets_objects_collected.md).
+If it hands the namespace over before then, the next claim, sweep or census notices.
 If the newer objects are lost too, the bucket is exactly what it once was, and nothing can notice. An old head of a copy's destination looks like a copy that was abandoned, unless a write or a claim has followed.
 A namespace of an earlier build has no floor until this build first opens it, and its head does not say whose it is. Another's head is then noticed only if it names a segment.
 
@@ -63,8 +68,7 @@ Beside the one that asserts that nothing is listed, seven scenarios failed:
 
 The tests of real processes were not run with it. One of them has a takeover succeed while listings take hours, which it cannot pass.
 
-A listing in the background after every claim and every 404 was built too. In the simulation it gave a 500 five seconds after the first request, in each of six cases.
-It was left out because it breaks, in everyday use, the promise that no write, query or takeover lists the bucket, and still leaves this bug. Three sound tests would have had to change.
+A milder form was built too, in which only changes always wait, and for at most 5 s. A first write then took 12 round trips for 3, and `whichever_of_only_three_processes_is_left_takes_writes_within_five_seconds` and `a_burst_of_openings_waits_for_places_and_is_served` failed.
 
 Heads are put back while every process is stopped, so a census at once after a full stop was built as well, with sweeps that come sooner after a restart. No request lists there.
 In the simulation it gave a 500 about a minute after the start, in the same six cases. But it reads every head, and so fails `a_released_namespace_costs_no_request_until_its_purge_is_due`, which allows no request for 500 s after a restart.
@@ -81,6 +85,7 @@ That was not built. It adds a PUT and a deletion to most swaps of a head, leaves
 
 A claim makes one more GET beside that of the head, one beside its swap, and a GET and a PUT afterwards. A probe makes one more GET. An owner makes at most one more PUT a second, besides those that are waited for.
 A deletion, a copy and a change of settings take one more round trip. A claim that finds no floor lists the namespace. An object id has 48 random bits beside its stamp and slot, where it had 96.
+Every claim but a handover makes one listing, or up to four for a long retained log. For two hours after a node's restart, a request that opens a namespace there waits for it, unless it takes over from a node that it saw running.
 Each name that was ever claimed has one more small object. A namespace and its branch no longer share blocks that are cached singly.
 
 ## Attempts to break it
@@ -103,9 +108,3 @@ The case that damages each object in turn was run on `3ac7efde`. Deleting and re
 Those were listed under lost entries of a long log. All 72 cases of that state passed when they were run again on quiet cores.
 
 Someone else ran it with [two damages at once, and with followers](../first-cases.md#two-damages-at-once-and-followers). Only an old head beside a damaged, lost or old floor gave wrong answers, as described above. It also found [foreign_floor_merged](foreign_floor_merged.md).
-
-## A later attempt
-
-Listing in the background after a claim or a 404 was built again, for this and [missing_head](missing_head.md). It noticed the damage within 8 s, though the first answers were still wrong.
-It was left out, since `either_repair_works_for_another_clusters_last_entry_beside_a_lost_floor` then failed, for a reason that was not traced.
-An earlier form also failed `a_node_that_is_led_to_a_copy_in_an_outage_stops_no_other` and `the_first_states_are_kept_though_their_owner_dies_before_the_head_says_that_they_exist`, on one seed each. Those may be other bugs.

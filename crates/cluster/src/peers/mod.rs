@@ -13,3 +13,4 @@ pub(crate) mod stall;
 pub(crate) mod table;
 pub(crate) mod transport;
 pub(crate) mod wire;
+mod witnessed;

@@ -19,6 +19,7 @@ use super::clocks::{self, PeerClocks};
 use super::detector::{Health, Liveness, WITNESSES, Watch};
 use super::link::{Bridge, Link, SAMPLE_INTERVAL};
 use super::self_check::{Signs, Vitals};
+use super::witnessed::Witnessed;
 use crate::{FORMAT_5, Incarnation, Role, View};
 
 const WATCHED: usize = 2;
@@ -59,6 +60,7 @@ pub(crate) struct PeerTable {
     /// The others, from our successor on. Tokens are random, so neighbours share no rack.
     ring: Vec<Incarnation>,
     peers: BTreeMap<Incarnation, Peer>,
+    pub(crate) witnessed: Witnessed,
     /// `None` if this process trusts its own clock.
     pub(crate) clocks: Option<PeerClocks>,
 }
@@ -73,7 +75,10 @@ impl PeerTable {
         let is_reborn = std::mem::replace(&mut self.me, view.me) != view.me;
         let members = view.roster.members.iter().map(|member| member.incarnation);
         self.ring = members.filter(|&member| Some(member) != view.me).collect();
-        self.peers.retain(|&peer, _| view.member(peer).is_some());
+        self.witnessed.on_view(view, now);
+        for (lost, peer) in self.peers.extract_if(.., |&peer, _| view.member(peer).is_none()) {
+            self.witnessed.on_loss(lost, peer.last_heard != Instant::default(), now);
+        }
         for &member in &self.ring {
             if is_reborn || !self.peers.contains_key(&member) {
                 let needs_witness = view.me.is_none_or(|me| !view.can_accuse(me, member));

@@ -122,12 +122,12 @@ impl Owner {
     }
 
     /// Its right to the namespace, which is also what vouches for the replica's freshness.
-    pub fn tenure(&self) -> &Tenure {
+    pub fn tenure(&self) -> &Arc<Tenure> {
         &self.tenure
     }
 
     /// What deletes its garbage.
-    pub fn collector(&self) -> &Collector {
+    pub fn collector(&self) -> &Arc<Collector> {
         &self.collector
     }
 

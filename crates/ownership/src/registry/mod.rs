@@ -6,6 +6,7 @@
 
 pub(crate) mod incoming_copy;
 pub(crate) mod intent;
+mod listing_check;
 pub(crate) mod owned;
 pub(crate) mod passed_on;
 pub(crate) mod places;
@@ -31,12 +32,9 @@ use freshet_search::Purpose;
 use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::lineage::current_head::{
-    NameNote, look_for_head, note_used, read_current_head, read_name_note,
+    NameNote, note_used, read_current_head, read_name_note,
 };
-use freshet_storage::lineage::floor::{Floor, SavedFloor};
-use freshet_storage::lineage::newer_objects::check_none_is_newer;
 use freshet_storage::list::list_abridged;
-use freshet_storage::log::Room;
 use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::Shared;
@@ -45,6 +43,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::placement::{Assignment, Followed};
 use crate::registry::intent::{Creation, Intent};
+use crate::registry::listing_check::AbsentNames;
 use crate::registry::owned::Owned;
 use crate::registry::passed_on::PassedOn;
 use crate::registry::places::{Places, Queue};
@@ -97,6 +96,7 @@ pub(crate) struct Registry {
     pub successors: Successors,
     pub passed_on: PassedOn,
     released_heads: ReleasedHeads,
+    absent_names: AbsentNames,
     pub sweep_order: Mutex<SweepOrder>,
     pub places: Places,
     /// Brings the controller's next releases forward.
@@ -110,6 +110,7 @@ impl Registry {
         Arc::new_cyclic(|registry| Self {
             followers: Followers::new(&context, upstream(registry.clone())),
             released_heads: ReleasedHeads::new(&context),
+            absent_names: AbsentNames::default(),
             places: Places::within(context.settings.max_open_namespaces),
             context: Arc::new(context),
             held: RwLock::default(),
@@ -378,7 +379,7 @@ impl Registry {
     }
 
     async fn acquire(
-        &self,
+        self: &Arc<Self>,
         name: &Name,
         intent: Arc<Mutex<Intent>>,
         preview: oneshot::Sender<Replica>,
@@ -403,7 +404,8 @@ impl Registry {
         let may_lack_floor = note != NameNote::Absent
             || intent.lock().has_traces
             || context.cluster.view().roster.was_upgraded;
-        if found.is_none() && may_lack_floor {
+        let is_listed = found.is_none() && may_lack_floor;
+        if is_listed {
             found = self.look_for_head(name).await?;
         }
         let unwritten = Head::unwritten();
@@ -419,16 +421,23 @@ impl Registry {
         // If the floor does not show the deletion, an owner must raise it before anyone is told.
         let is_gone = head.is_blank() && head.ahead_of_floor != Some(Aspect::Contents);
         let is_unwanted = head.owner.is_none() && is_gone && !intent.may_create().await;
+        if is_unwanted && !is_listed {
+            Box::pin(self.check_absent(name, found.as_ref().map(|_| head.clone()))).await?;
+        }
         let (view, now) = (context.cluster.view(), context.host.now());
         let facts = Facts::gather(head, &view, intent.may_claim, is_unwanted, now);
         let claim = claim::decide(facts).into_claim(name)?;
         // Before the swap, which forgets that owner, and before any of its log is read.
         if let Some((owner, Standing::Evicted { .. })) = facts.owner {
-            self.fence(name, owner, intent.purpose).await?;
+            self.fence(name, head, owner, intent.purpose).await?;
         }
-        if head.name.is_some() && head.stored.is_none() {
-            Box::pin(self.check_without_floor(name, head)).await?;
+        let lacks_floor = head.name.is_some() && head.stored.is_none();
+        if lacks_floor {
+            let listed = Box::pin(list_abridged(&context.bucket, name)).await?.listed;
+            Box::pin(self.check_unclaimed(name, head, &listed)).await?;
         }
+        let is_checked = lacks_floor || is_listed && found.is_none();
+        let listing = (!is_checked).then(|| self.start_listing(name, head));
         if head.failed_opens.is_none() && head.owner.is_none() {
             self.passed_on.forget(name);
         }
@@ -451,16 +460,28 @@ impl Registry {
         let receipts = intent.needs_receipts.then(|| EarlyReceipts::read(context, name, head));
         let owner = claim::take(replica, held, found, claim, intent.purpose, preview).await?;
         let owner = owner.with_receipts(receipts.flatten());
+        if let Some(listing) = listing {
+            listing.check(&owner).await?;
+        }
         let inherited = self.followed.read().assignment(name).cloned();
         Ok(Arc::new(Owned::new(owner, inherited)))
     }
 
     /// If `owner` cannot be fenced, a follower stands in for it, and answers what probes allow.
-    async fn fence(&self, name: &Name, owner: Incarnation, purpose: Purpose) -> Result<(), Error> {
+    async fn fence(
+        self: &Arc<Self>,
+        name: &Name,
+        head: &Head,
+        owner: Incarnation,
+        purpose: Purpose,
+    ) -> Result<(), Error> {
         let context = &self.context;
         let fenced = Box::pin(context.cluster.fence(owner)).await;
         // With a lease, a follower's probes would trust our clock, which the query's router may not.
         if fenced.is_err() && purpose != Purpose::Write && !context.cluster.has_lease() {
+            if self.follower(name).is_none() {
+                Box::pin(self.check_without_claim(name, Some(head.clone()))).await?;
+            }
             let replica = || Replica::new(context.clone(), name.clone());
             let start = || Follower::start(replica(), owner, &self.followers);
             self.followed.write().stand_in_for(name, owner, context.host.now(), start);
@@ -485,32 +506,6 @@ impl Registry {
             context.host.sleep(context.cluster.view().quarantine()).await;
         }
         Ok(found)
-    }
-
-    /// Makes sure that a name with no head and no floor is unused. If its head is lost, this leaves a
-    /// floor, so that requests, which list nothing, get the error too.
-    async fn look_for_head(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
-        let bucket = &self.context.bucket;
-        let found =
-            look_for_head(bucket, name).await.inspect_err(|error| report_damage(name, error));
-        if let Err(Error::Damaged(_)) = found {
-            SavedFloor::default().raise(bucket, name, Floor::LOWEST).await?;
-        }
-        found
-    }
-
-    /// Holds a head whose floor is lost against the namespace's objects instead.
-    async fn check_without_floor(&self, name: &Name, head: &Head) -> Result<(), Error> {
-        let Context { host, bucket, .. } = &*self.context;
-        let listed = list_abridged(bucket, name).await?.listed;
-        let is_replayed = |it: Position| head.position <= it && it.epoch <= head.epoch;
-        let room = &Room::new(host, &self.context.memory);
-        let checked =
-            check_none_is_newer(host, bucket, name, (head, &listed), is_replayed, room).await;
-        if let Err(Error::Damaged(_)) = checked {
-            claim::check_not_overtaken(&self.context, name, head).await?;
-        }
-        checked.inspect_err(|error| report_damage(name, error))
     }
 
     /// Completes a handover, if the last owner or the head that was `found` confirms its swap.

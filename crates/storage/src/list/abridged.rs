@@ -13,6 +13,7 @@ use super::pages::{PAGE_KEYS, pages};
 use crate::head::{Head, SavedHead};
 use crate::log::SEAL_BYTES;
 use crate::paths::{self, Part, Side};
+use crate::position::Position;
 
 /// Nothing is left out of so many pages.
 const WHOLE_PAGES: usize = 20;
@@ -25,6 +26,21 @@ pub struct Abridged {
     pub listed: Vec<Listed>,
     /// Some entries were left out that nothing needs any more.
     pub lacks_orphans: bool,
+}
+
+/// Lists the objects of `name`, but skips to the slot `from` wherever a page ends in the log before that.
+/// So it takes a few requests, however long a log is retained.
+pub async fn list_from(bucket: &Bucket, name: &Name, from: Position) -> Result<Vec<Listed>, Error> {
+    let (prefix, mut listed) = (paths::prefix(name), Vec::new());
+    let mut rest = pages(bucket, &prefix, None, None);
+    while let Some(page) = rest.try_next().await? {
+        let last = page.get(PAGE_KEYS - 1).and_then(|last| Side::parse(name, &last.key));
+        if let Some((side, _)) = last.filter(|(_, slot)| *slot < from) {
+            rest = pages(bucket, &prefix, Some(side.key(name, from)), None);
+        }
+        listed.extend(page);
+    }
+    Ok(listed)
 }
 
 /// Lists the objects of `name`.

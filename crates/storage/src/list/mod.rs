@@ -26,7 +26,7 @@ use freshet_host::Host;
 use freshet_model::{Error, Name, NamePage};
 use futures::{StreamExt, TryStreamExt, future, stream};
 
-pub use self::abridged::{Abridged, list_abridged};
+pub use self::abridged::{Abridged, list_abridged, list_from};
 pub use self::mending::mend_live_keys;
 pub use self::pages::{PAGE_KEYS, list_all, list_between, list_where, pages};
 pub use self::scan::Wanted;

@@ -305,3 +305,22 @@ async fn of_a_long_log_a_listing_keeps_the_unindexed_entries_and_the_last_before
     let keys = std::collections::BTreeSet::from_iter(listed.into_iter().map(|it| it.key));
     assert!((198_999..200_000).all(|slot| keys.contains(&key(slot))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_from_a_slot_skips_a_long_log_and_nothing_after_it() {
+    use crate::position::{Epoch, Position, Slot};
+
+    let ((store, bucket), name) = (Scripted::new(), Name::new("a").unwrap());
+    let at = |slot| Position { epoch: Epoch(1), slot: Slot(slot) };
+    let segment = paths::Part::Segment(freshet_format::ObjectId(1)).key(&name);
+    let keys = |slots: std::ops::Range<u64>| {
+        let log = slots.flat_map(|slot| paths::Side::BOTH.map(|side| side.key(&name, at(slot))));
+        log.chain([segment.clone()])
+    };
+    for key in keys(0..5_010) {
+        store.plant(&key, "x").await;
+    }
+    let listed = list_from(&bucket, &name, at(5_000)).await.unwrap();
+    assert!(keys(5_001..5_010).all(|key| listed.iter().any(|it| it.key == key)));
+    assert!(listed.len() < 3 * PAGE_KEYS);
+}

@@ -30,15 +30,26 @@ const DELETION_TIME: Duration = Duration::from_secs(2);
 const WORK_POLL: Duration = Duration::from_secs(1);
 
 impl Collector {
+    /// Ends the tenure if what was `listed` shows that it began from an old head.
+    pub async fn check_history(&self, listed: &[Listed]) -> Result<(), Error> {
+        let saved = self.tenure.head.lock().await;
+        let (tail, head) = (self.tail()?, self.tenure.revise(&saved));
+        drop(saved);
+        self.history.check_head(head, listed, &tail).await
+    }
+
+    fn tail(&self) -> Result<BTreeSet<Position>, Error> {
+        self.tenure.replica.read(|state| state.tail.iter().map(|entry| entry.position).collect())
+    }
+
     /// Lists the namespace, and makes its orphans the owner's garbage, under the owner's own marker.
     /// Gives them, with the rest of the garbage that it listed.
     pub async fn adopt_orphans(&self) -> Result<BTreeSet<Part>, Error> {
-        let Tenure { context, name, epoch, replica, head, .. } = &*self.tenure;
+        let Tenure { context, name, epoch, head, .. } = &*self.tenure;
         let Abridged { listed, lacks_orphans } = list_abridged(&context.bucket, name).await?;
         let saved = head.lock().await;
         // This fails after a release, when nobody would delete what we find.
-        let tail: BTreeSet<Position> =
-            replica.read(|state| state.tail.iter().map(|entry| entry.position).collect())?;
+        let tail = self.tail()?;
         self.ensure_marker().await?;
         self.history.check_head(self.tenure.revise(&saved), &listed, &tail).await?;
         // Only under the head's lock does an output go from being open to being named, or an entry from the tail to a segment.

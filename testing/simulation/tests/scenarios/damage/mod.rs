@@ -12,6 +12,7 @@ mod leftovers;
 mod log;
 mod mirrors;
 mod pairs;
+mod put_back;
 mod recovery;
 mod ruled_out;
 mod shown;

@@ -1,0 +1,191 @@
+//! Holding what an opening has read against a listing of the namespace.
+//!
+//! A head that has gone back with its floor, or is lost with every other trace of its name, passes each read
+//! by key. Only the objects in the namespace's own folder give it away. So each claim lists that folder,
+//! and so does the first "not found" for a name.
+//!
+//! A listing can take ten round trips, so requests are normally answered meanwhile. But objects are put back
+//! while the cluster is stopped, so after a start they wait for it. They never wait for longer than
+//! [`MAX_WAIT`], or throttled listings would keep a restarted cluster from serving.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_cluster::Incarnation;
+use freshet_host::{Instant, Share, Task};
+use freshet_model::{Error, Name};
+use freshet_namespace::{Context, Owner};
+use freshet_storage::errors::report_damage;
+use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::lineage::current_head::look_for_head;
+use freshet_storage::lineage::floor::{Floor, SavedFloor};
+use freshet_storage::lineage::newer_objects::{check_none_is_newer, refuse_every_head};
+use freshet_storage::list::list_from;
+use freshet_storage::log::Room;
+use freshet_storage::position::Position;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::Registry;
+use crate::transfer::claim;
+
+const MAX_WAIT: Duration = Duration::from_secs(5);
+/// Before each further attempt at a claim's listing. After the last, it is left to a sweep or the census.
+const PAUSES_IN_SECONDS: [u64; 4] = [1, 10, 60, 300];
+/// By then a census has held every head against its objects.
+const TIME_AFTER_START: Duration = Duration::from_secs(2 * 3600);
+/// An absent name is listed once in this time, and only so many are, whatever clients ask for.
+const ABSENT_NAME_TIME: Duration = Duration::from_secs(60);
+const MAX_ABSENT_NAMES: usize = 256;
+
+type Listed = Vec<freshet_bucket::Listed>;
+
+/// The listing that runs beside a claim.
+pub(super) struct Listing {
+    listed: Task<Option<Listed>>,
+    /// `None` if no request waits for it.
+    wait_until: Option<Instant>,
+}
+
+impl Listing {
+    /// Ends the tenure, now or later, if the listing rules out the head that it began from.
+    pub async fn check(self, owner: &Owner) -> Result<(), Error> {
+        // A damaged namespace answers nothing, and its deletion is a repair.
+        if !owner.replica().documents().is_ok_and(|it| it.existing().is_ok()) {
+            return Ok(());
+        }
+        let Self { mut listed, wait_until } = self;
+        let (host, collector) = (&owner.replica().context().host, owner.collector().clone());
+        let judge = async move |listed: Option<Listed>| match listed {
+            Some(listed) => Box::pin(collector.check_history(&listed)).await,
+            None => Ok(()),
+        };
+        if let Some(deadline) = wait_until
+            && let Ok(listed) = host.until(deadline, &mut listed).await
+        {
+            return only_damage(judge(listed).await);
+        }
+        let tenure = owner.tenure().clone();
+        host.detach(async move {
+            tokio::select! {
+                biased;
+                _ = tenure.ended() => {}
+                listed = listed => drop(judge(listed).await),
+            }
+        });
+        Ok(())
+    }
+}
+
+/// A check that could not be made refuses no request.
+fn only_damage(checked: Result<(), Error>) -> Result<(), Error> {
+    checked.or_else(|error| if matches!(error, Error::Damaged(_)) { Err(error) } else { Ok(()) })
+}
+
+/// When each name that was found absent was last listed.
+#[derive(Default)]
+pub(super) struct AbsentNames(Mutex<BTreeMap<Name, Instant>>);
+
+impl AbsentNames {
+    fn take_turn(&self, name: &Name, now: Instant) -> bool {
+        let mut listed = self.0.lock();
+        listed.retain(|_, at| now < *at + ABSENT_NAME_TIME);
+        let is_due = listed.len() < MAX_ABSENT_NAMES && !listed.contains_key(name);
+        listed.extend(is_due.then(|| (name.clone(), now)));
+        is_due
+    }
+}
+
+impl Registry {
+    /// Until when requests wait for a listing that is to confirm a head with this `owner`, if they do.
+    fn listing_deadline(&self, owner: Option<Incarnation>) -> Option<Instant> {
+        let Context { host, cluster, started, .. } = &*self.context;
+        let now = host.now();
+        (now < *started + TIME_AFTER_START && cluster.may_have_been_stopped(owner))
+            .then(|| now + MAX_WAIT)
+    }
+
+    /// Call it just before `head` is claimed.
+    pub(super) fn start_listing(&self, name: &Name, head: &Head) -> Listing {
+        let (context, name, from) = (self.context.clone(), name.clone(), head.position);
+        let list = async move {
+            let mut pauses = PAUSES_IN_SECONDS.into_iter().map(Duration::from_secs);
+            loop {
+                match list_from(&context.bucket, &name, from).await {
+                    Ok(listed) => return Some(listed),
+                    Err(_) => context.host.sleep(pauses.next()?).await,
+                }
+            }
+        };
+        let listed = self.context.host.spawn(Share::current().scope(Box::pin(list)));
+        Listing { listed, wait_until: self.listing_deadline(head.owner) }
+    }
+
+    /// Comes before a "not found" that rests on `found`, which is blank if it is there at all.
+    pub(super) async fn check_absent(
+        self: &Arc<Self>,
+        name: &Name,
+        found: Option<Head>,
+    ) -> Result<(), Error> {
+        if !self.absent_names.take_turn(name, self.context.host.now()) {
+            return Ok(());
+        }
+        self.check_without_claim(name, found).await
+    }
+
+    /// Comes before an answer that rests on what was `found`, which nobody owns or is going to claim.
+    pub(super) async fn check_without_claim(
+        self: &Arc<Self>,
+        name: &Name,
+        found: Option<Head>,
+    ) -> Result<(), Error> {
+        let host = &self.context.host;
+        let wait_until = self.listing_deadline(found.as_ref().and_then(|head| head.owner));
+        let (registry, name, (tell, checked)) = (self.clone(), name.clone(), oneshot::channel());
+        let check = async move {
+            let Some(head) = found else { return registry.look_for_head(&name).await.map(drop) };
+            let bucket = &registry.context.bucket;
+            let listed = list_from(bucket, &name, head.position).await?;
+            let checked = registry.check_unclaimed(&name, &head, &listed).await;
+            if let Err(damage @ Error::Damaged(_)) = &checked {
+                refuse_every_head(bucket, &name, damage).await?;
+            }
+            checked
+        };
+        host.detach(Share::current().scope(Box::pin(check).map(|it| drop(tell.send(it)))));
+        let Some(deadline) = wait_until else { return Ok(()) };
+        host.until(deadline, checked).await.ok().and_then(Result::ok).map_or(Ok(()), only_damage)
+    }
+
+    /// Makes sure that a name with no head and no floor is unused. If its head is lost, this leaves a
+    /// floor, so that every later request gets the error without a listing.
+    pub(super) async fn look_for_head(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
+        let bucket = &self.context.bucket;
+        let found =
+            look_for_head(bucket, name).await.inspect_err(|error| report_damage(name, error));
+        if let Err(Error::Damaged(_)) = found {
+            SavedFloor::default().raise(bucket, name, Floor::LOWEST).await?;
+        }
+        found
+    }
+
+    /// Holds a head that we have not claimed against what was `listed` after it was read.
+    pub(super) async fn check_unclaimed(
+        &self,
+        name: &Name,
+        head: &Head,
+        listed: &Listed,
+    ) -> Result<(), Error> {
+        let Context { host, bucket, .. } = &*self.context;
+        let is_replayed = |it: Position| head.position <= it && it.epoch <= head.epoch;
+        let room = &Room::new(host, &self.context.memory);
+        let checked =
+            check_none_is_newer(host, bucket, name, (head, &listed), is_replayed, room).await;
+        if let Err(Error::Damaged(_)) = checked {
+            claim::check_not_overtaken(&self.context, name, head).await?;
+        }
+        checked.inspect_err(|error| report_damage(name, error))
+    }
+}
