@@ -110,7 +110,7 @@ async fn warm_queries_and_idle_namespaces_make_no_bucket_request() {
 }
 
 #[tokio::test]
-async fn no_write_query_or_takeover_lists_the_bucket() {
+async fn no_write_query_or_takeover_waits_for_a_listing() {
     let cluster = Cluster::start(2, &["--grace=600000"]).await;
     let mut table = Table::new("unlisted", 8);
     // With every listing taking hours, a request that waited for one would never be answered.
@@ -123,7 +123,7 @@ async fn no_write_query_or_takeover_lists_the_bucket() {
         table.upsert(&cast.through_other, 50..150, version).await;
         table.check(&cast.through_other).await;
     }
-    assert_eq!(cluster.traffic(&table.name).await.unwrap().total.list, 0);
+    assert_eq!(cluster.traffic(&table.name).await.unwrap().total.list, 2, "one for each claim");
 }
 
 #[tokio::test]

@@ -225,7 +225,7 @@ fn writers_at_the_backlog_limit_are_refused_at_once_before_and_after_a_takeover(
 }
 
 #[test]
-fn warm_queries_and_idle_namespaces_ask_the_bucket_for_nothing_and_writes_never_list() {
+fn warm_queries_and_idle_namespaces_ask_the_bucket_for_nothing_and_only_a_claim_lists() {
     tell(
         |_| {},
         async |client| {
@@ -234,7 +234,8 @@ fn warm_queries_and_idle_namespaces_ask_the_bucket_for_nothing_and_writes_never_
             create(client).await;
             client.await_index(NAME).await;
             client.perform(NAME, READ).await;
-            assert!(storage.take_requests().iter().all(|request| request.verb != Verb::List));
+            let listings = storage.take_requests().into_iter().filter(|it| it.verb == Verb::List);
+            assert_eq!(listings.count(), 1, "only the claim lists");
             sleep(ms(10_000)).await;
             storage.take_requests();
             for _ in 0..50 {

@@ -182,9 +182,8 @@ fn a_namespace_whose_head_is_lost_is_listed_from_the_moment_that_its_creation_is
     });
 }
 
-/// Only a listing could tell, and no request waits for one.
+/// Only a listing can tell.
 #[test]
-#[should_panic(expected = "known bug wrong_head")]
 fn an_older_head_is_noticed_even_beside_its_own_floor() {
     tell_afresh(async |rig| {
         let older = fold_twice(rig).await;
@@ -195,18 +194,16 @@ fn an_older_head_is_noticed_even_beside_its_own_floor() {
         }
         rig.restart_node().await;
         let rows = rig.rows(NAME).await;
-        assert!(rows == expected || rows == Err(500), "known bug wrong_head: {rows:?}");
+        assert!(rows == expected || rows == Err(500), "{rows:?}");
     });
 }
 
-/// Only a listing could tell, and no request to a name that has no trace at all makes one.
 #[test]
-#[should_panic(expected = "known bug missing_head")]
 fn a_request_notices_a_namespace_that_has_lost_everything_outside_its_own_folder() {
     tell_afresh(async |rig| {
         lose_head_and_floor(rig).await;
         assert!(rig.replace(USED, None).is_some());
-        assert!(rig.rows(NAME).await != Err(404), "known bug missing_head");
+        assert_eq!(rig.rows(NAME).await, Err(500));
     });
 }
 
@@ -239,6 +236,7 @@ fn a_namespace_that_has_lost_everything_outside_its_own_folder_loses_nothing_mor
             rig.restart_node().await;
             if is_written {
                 rig.fleet.start(NODE + 1);
+                let _unlisted = rig.world.refuse_listings(NODE);
                 rig.append(NAME, 10..20).await;
             }
             notice_and_repair(rig, &exact, expected, CENSUS_TIME).await;

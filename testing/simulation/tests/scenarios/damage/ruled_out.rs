@@ -606,7 +606,12 @@ fn an_owner_notices_an_old_head_as_soon_as_it_would_delete_what_it_inherited() {
             rig.replace(key, Some(older[key].clone()));
         }
         restart_unswept(rig).await;
-        open_with_first_entry_hidden(rig).await;
+        // The claim's own listing must not see the later log either.
+        let later =
+            Objects::from_iter(exact.clone().extract_if(.., |key, _| key.contains("/0000000002/")));
+        later.keys().for_each(|key| drop(rig.replace(key, None)));
+        rig.rows(NAME).await.unwrap();
+        later.into_iter().for_each(|(key, body)| drop(rig.replace(&key, Some(body))));
         sleep(SWEEPING_TIME).await;
         assert!(rig.world.storage.read(&slot(NAME, 1, 0)).is_some(), "the true head needs it");
         assert_eq!(rig.rows(NAME).await, Err(500));
