@@ -3,11 +3,12 @@
 mod held;
 pub(crate) mod holder;
 mod part;
+mod pins;
 pub(crate) mod running;
+mod write;
 
-use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_api as api;
@@ -16,27 +17,23 @@ use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop};
 use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
-use freshet_model::{CopyKind, CopyRequest, Error, Name, PurgeChange, WriteOutcome};
+use freshet_model::{Error, PurgeChange};
 use freshet_namespace::{Call, Failure, Identity, Presence};
-use freshet_ownership::{Background, Namespaces, ReplicaSet};
+use freshet_ownership::{Namespaces, ReplicaSet};
 use freshet_storage::receipts::Refusal;
 use futures::FutureExt;
-use parking_lot::Mutex;
 
 use crate::admission::{Admission, too_many_queries};
 use crate::endpoint::Operation;
 use crate::facts::{Facts, IdLabels};
 use crate::forward::{Attempt, Outcome, Request};
 use crate::handler::running::Running;
+use crate::keys::Access;
 use crate::keys::quotas::exceeded;
-use crate::keys::{Access, Quotas};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered, sized};
-use crate::reply::{News, Reply, Resend, forbidden};
-use crate::{gzip, identity, listing};
+use crate::reply::{News, Reply, Resend};
+use crate::{gzip, identity};
 
-/// The replicas that one key may pin, over the namespaces of one owner. That leaves most of each node's
-/// places for followers, and for open namespaces, to other keys.
-const MAX_PINS: usize = 256;
 /// A query that is started again on a slower lane has at least this long to find its snapshot.
 const TIME_TO_RESTART: Duration = Duration::from_secs(2);
 /// A probe that is no older than this is never out of date. It is shorter than any pause that counts.
@@ -51,11 +48,8 @@ pub(crate) struct Owner {
     pub(crate) limits: Limits,
     pub(crate) running: Running,
     pub(crate) parts: held::HeldParts,
-    pub(crate) new_pins: NewPins,
+    pub(crate) new_pins: pins::NewPins,
 }
-
-/// The pins that have been allowed and may not be saved yet. Each lasts until its request drops it.
-pub(crate) type NewPins = Mutex<Vec<Weak<(Name, u16)>>>;
 
 /// A request, and where it stands in this process.
 struct Work<'a> {
@@ -286,125 +280,6 @@ impl Owner {
         }
     }
 
-    async fn write(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
-        let (mut write, parsed) = match work.request.operation {
-            Operation::Write => self.parse(work.request, api::parse_write).await?,
-            _ => self.parse_other_copy(work).boxed().await?,
-        };
-        match &write {
-            api::Write::Batch(batch) => facts.details().note_batch(batch, work.request.lists_ids),
-            api::Write::Copy(copy) => facts.details().note_copy(copy),
-        }
-        if let api::Write::Copy(copy) = &mut write {
-            copy.may_drop = work.request.may_delete();
-        }
-        let is_forbidden = matches!(&write, api::Write::Copy(it) if !work.request.may_copy(it));
-        // For a copy in the background that is an ending, which must be recorded.
-        if is_forbidden && work.request.operation != Operation::StartCopy {
-            return Ok(Reply::forbidden());
-        }
-        if !work.request.may_delete() && matches!(&write, api::Write::Batch(it) if it.removes()) {
-            return Ok(Reply::may_not_delete());
-        }
-        let call = &Call { held_bytes: parsed.request_bytes(), ..work.call.clone() };
-        let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
-        let refusal =
-            if is_forbidden { Some(forbidden()) } else { self.check_quotas(work, &write).await? };
-        self.check_writable(work)?;
-        let kind = if let api::Write::Copy(request) = &write { Some(request.kind) } else { None };
-        let mut finished_at = None;
-        let outcome = match (refusal, write) {
-            (refusal, api::Write::Copy(copy)) if copy.kind == CopyKind::Background => {
-                let copied =
-                    self.copy_in_background(work.request, (call, &copy), identity, refusal);
-                let (outcome, stamp) = copied.boxed().await?;
-                finished_at = Some(stamp);
-                outcome
-            }
-            // It may be an earlier attempt at this very write that reached the limit.
-            (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
-            (None, api::Write::Batch(batch)) => namespaces.write(call, batch, identity).await?,
-            (None, api::Write::Copy(request)) => namespaces.copy(call, &request, identity).await?,
-        };
-        facts.details().note_outcome(&outcome);
-        let total = work.attempt.waited + (self.host.now() - work.began);
-        let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
-        let ids: usize = kinds.into_iter().flatten().map(|affected| affected.ids.len()).sum();
-        let finished_at = finished_at.unwrap_or_else(|| self.host.wall_time());
-        let render = move || match kind {
-            None | Some(CopyKind::Copy) => api::render_write(&outcome, total),
-            Some(CopyKind::Branch) => api::render_branch(&outcome, total),
-            Some(CopyKind::Undelete) => api::render_delete(),
-            Some(CopyKind::Background) => {
-                api::render_ending(200, &api::render_write(&outcome, total), finished_at)
-            }
-        };
-        Ok(Reply::ok(sized(&self.host, Lane::Write, ids * VALUE_BYTES, render).await))
-    }
-
-    /// Starts that copy, or attempts to finish it.
-    async fn copy_in_background(
-        &self,
-        request: &Request,
-        (call, copy): (&Call, &CopyRequest),
-        identity: Identity,
-        refusal: Option<Error>,
-    ) -> Result<(WriteOutcome, i64), Failure> {
-        let (identity, starter) = match request.starts.as_deref() {
-            Some(key) => (identity::of(&self.host, &request.of_copy(*key)).await, Some(identity)),
-            None => (identity, None),
-        };
-        let background = Background { starter, may_begin: !request.is_token_old, refusal };
-        self.namespaces.copy_in_background(call, copy, identity, background).await
-    }
-
-    /// Parses a call that is a copy, but has an address of its own.
-    async fn parse_other_copy(&self, work: &Work<'_>) -> Result<(api::Write, Reservation), Error> {
-        let (request, parsed) = if work.request.operation == Operation::Undelete {
-            let ((), parsed) = self.parse(work.request, api::check_undeletion).await?;
-            (CopyRequest::new(work.call.name.clone(), CopyKind::Undelete), parsed)
-        } else {
-            self.parse(work.request, api::parse_background_copy).await?
-        };
-        Ok((api::Write::Copy(request), parsed))
-    }
-
-    /// The refusal, if `write` would take its key further past a limit on namespaces. Writes that are
-    /// under way are not counted, so several at once can overshoot.
-    async fn check_quotas(
-        &self,
-        work: &Work<'_>,
-        write: &api::Write,
-    ) -> Result<Option<Error>, Failure> {
-        let Some(grant) = &work.request.grant else { return Ok(None) };
-        let Quotas { max_namespaces, max_namespace_bytes, .. } = grant.quotas;
-        let (may_add, creates) = match write {
-            api::Write::Batch(batch) => (batch.may_add(), batch.creates()),
-            api::Write::Copy(_) => (true, true),
-        };
-        let max_namespaces = max_namespaces.filter(|_| creates);
-        let max_namespace_bytes = max_namespace_bytes.filter(|_| may_add);
-        if max_namespaces.is_none() && max_namespace_bytes.is_none() {
-            return Ok(None);
-        }
-        match self.namespaces.size(&work.call).boxed().await {
-            Ok(_) => {
-                let Some(limit) = max_namespace_bytes.map(|it| it.get()) else { return Ok(None) };
-                let is_full = self.namespaces.has_reached(&work.call, limit).boxed().await?;
-                Ok(is_full.then(|| exceeded("max_namespace_bytes", limit, "delete some rows")))
-            }
-            Err(Failure::Error(Error::NotFound(_))) => {
-                let Some(limit) = max_namespaces.map(|limit| limit.get() as usize) else {
-                    return Ok(None);
-                };
-                let existing = listing::count(&self.namespaces, grant, limit).boxed().await?;
-                let refusal = || exceeded("max_namespaces", limit as u64, "delete a namespace");
-                Ok((existing >= limit).then(refusal))
-            }
-            Err(failure) => Err(failure),
-        }
-    }
-
     async fn inspect(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         let mut facts = Facts::default();
         let reply = self.manage(work, &mut facts).await?;
@@ -448,10 +323,11 @@ impl Owner {
                 self.check_writable(work)?;
                 let pin =
                     Arc::new((work.request.name.clone(), update.pinned_replicas.unwrap_or(0)));
-                if !is_admin && !self.may_pin(work, &pin) {
+                let grant = work.request.grant.as_deref();
+                if !is_admin && !self.new_pins.allow(&pin, grant, namespaces) {
                     let advice = "unpin some namespaces, or pin fewer replicas";
                     let refusal =
-                        exceeded("pinned replicas for each node", MAX_PINS as u64, advice);
+                        exceeded("pinned replicas for each node", pins::MAX_PINS as u64, advice);
                     // If an earlier attempt was applied, the update below only repeats its answer.
                     namespaces.refuse(call, identity, refusal).await?;
                 }
@@ -555,34 +431,6 @@ impl Owner {
         Box::pin(Share::new(*tenant, name.as_str()).scope(self.host.compute(lane, parse))).await
     }
 
-    /// Counts the pins of all the namespaces here that the key reaches, whoever made them. If it allows
-    /// `pin`, that counts too from now on, so that requests which come together cannot all pass.
-    fn may_pin(&self, work: &Work<'_>, pin: &Arc<(Name, u16)>) -> bool {
-        let ((name, replicas), grant) = (&**pin, &work.request.grant);
-        if *replicas == 0 {
-            return true;
-        }
-        let is_reached = |other: &Name| grant.as_ref().is_some_and(|grant| grant.covers(other));
-        let counts = |other: &Name| other != name && is_reached(other);
-        let mut new_pins = self.new_pins.lock();
-        new_pins.retain(|pin| pin.strong_count() > 0);
-        // These are taken first, since one that ends meanwhile is saved by then.
-        let unsaved = new_pins.iter().filter_map(Weak::upgrade).filter(|pin| counts(&pin.0));
-        let mut most = BTreeMap::<Name, usize>::new();
-        for (other, replicas) in unsaved.map(|pin| (*pin).clone()) {
-            let known = most.entry(other).or_default();
-            *known = usize::from(replicas).max(*known);
-        }
-        let mut others = 0;
-        for (other, saved) in self.namespaces.pins(counts) {
-            others += saved.max(most.remove(&other).unwrap_or(0));
-        }
-        others += most.values().sum::<usize>();
-        let is_allowed = others + usize::from(*replicas) <= MAX_PINS;
-        new_pins.extend(is_allowed.then(|| Arc::downgrade(pin)));
-        is_allowed
-    }
-
     /// A write held across a pause may have been resent elsewhere since, and then overwritten.
     /// One let in during an outage would only wait, and end with its outcome unknown.
     fn check_writable(&self, work: &Work<'_>) -> Result<(), Failure> {
@@ -616,6 +464,3 @@ fn refusal(stop: Stop) -> Error {
         Stop::Shed | Stop::TooLong => too_many_queries(),
     }
 }
-
-/// About what an id or a number takes in JSON.
-const VALUE_BYTES: usize = 12;

@@ -1,22 +1,20 @@
 //! A node, without its sockets: everything between a request and its response.
 
-use std::num::NonZeroU32;
+mod peers;
+mod rights;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_cache::Cache;
-use freshet_cluster::{
-    Callee, Cluster, ClusterConfig, Detour, FORMAT_6, Incarnation, JoinError, Service, Transport,
-    Way, Wire,
-};
+use freshet_cluster::{Cluster, ClusterConfig, JoinError, Transport};
 use freshet_governor::Pool;
-use freshet_host::{Host, Instant, Machine};
+use freshet_host::{Host, Instant};
 use freshet_model::Error;
-use freshet_namespace::{PartCall, PartReply, Settings};
+use freshet_namespace::Settings;
 use freshet_ownership::Namespaces;
 use http::header::CACHE_CONTROL;
 use http::request::Parts as Head;
@@ -27,28 +25,23 @@ use crate::authorized::Authorized;
 use crate::background::BackgroundCopies;
 use crate::changes::Changes;
 use crate::deferral::Deferrals;
-use crate::endpoint::{Endpoint, Operation, fetched_token};
-use crate::forward::{Attempt, Message, Outcome, Request, Steps};
+use crate::endpoint::{Endpoint, Operation};
 use crate::handler::running::Running;
-use crate::handler::{Owner, compress, holder};
-use crate::keys::quotas::{CountedConnection, Usage};
-use crate::keys::{Access, Grant, Keys};
+use crate::handler::{Owner, compress};
+use crate::keys::quotas::Usage;
+use crate::keys::{Grant, Keys};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered};
 use crate::records::{Caller, LateRecord, REQUEST_ID, RecordSettings, Records, given_request_id};
 use crate::reply::Reply;
-use crate::routing::{Arrival, Router, relay};
+use crate::routing::{Arrival, Router};
 use crate::sender::Sender;
-use crate::status::{self, Report, Traffic};
-use crate::{fanout, gzip, identity, listing, meters};
+use crate::{fanout, gzip, listing, meters, status};
 
 /// How long a node that owns nothing goes on routing, so that peers and load balancers notice.
 const LINGER: Duration = Duration::from_secs(1);
 /// How long a stopping node waits for the requests that it holds.
 const LAST_REQUESTS_TIMEOUT: Duration = Duration::from_secs(15);
 const LAST_REQUESTS_POLL: Duration = Duration::from_millis(20);
-/// No limit on connections bounds the requests that peers pass on. So once this many requests are in
-/// flight, a further one gets no memory for free.
-const MOST_FREE_FORWARDED: usize = 256;
 
 /// What a node reaches the world through.
 pub struct Parts {
@@ -225,82 +218,6 @@ impl Node {
         self.cluster().leave().await;
     }
 
-    /// Checks all that can be checked before the body is read, the key first.
-    pub(crate) fn authorize(&self, head: &Head) -> Result<Authorized, Reply> {
-        let authorized = self.check_key(head)?;
-        if authorized.change() == Some(Operation::Delete)
-            && head.uri.query().is_some_and(|it| !it.is_empty())
-        {
-            let rule = "DELETE removes the whole namespace, and takes no parameters: \
-                        to delete some rows, send a write with `deletes` or `delete_by_filter`";
-            return Err(Error::Invalid(rule.into()).into());
-        }
-        if authorized.change().is_some() {
-            freshet_api::check_no_parameters(head.uri.query().unwrap_or(""))?;
-        }
-        if self.owner().limits.requires_idempotency_key
-            && authorized.changes_state()
-            && authorized.token.is_none()
-            && identity::idempotency_key(&head.headers).is_none()
-        {
-            let rule = "this cluster requires an `Idempotency-Key` header with every change: \
-                        make a new random one for each, and repeat it with each resend";
-            return Err(Error::Invalid(rule.into()).into());
-        }
-        Ok(authorized)
-    }
-
-    /// Whether the request's key allows it now.
-    pub(crate) fn check_key(&self, head: &Head) -> Result<Authorized, Reply> {
-        let grant = self.0.keys.authenticate(&head.headers, || self.owner().host.wall_time())?;
-        let (endpoint, token) = match fetched_token(&head.method, head.uri.path()).transpose()? {
-            Some((name, _)) if !grant.covers(&name) => return Err(Reply::forbidden()),
-            Some((name, token)) => {
-                let token = self.0.deferrals.open(token, &name, grant.tenant)?;
-                if !token.serves(&grant) {
-                    return Err(Reply::forbidden());
-                }
-                (Endpoint::Namespace(name, token.operation), Some(Box::new(token)))
-            }
-            None => (Endpoint::parse(&head.method, head.uri.path())?, None),
-        };
-        let foreign = matches!(&endpoint, Endpoint::Namespace(name, _) if !grant.covers(name));
-        if foreign || !grant.access.includes(endpoint.access()) {
-            return Err(Reply::forbidden());
-        }
-        let authorized =
-            Authorized { endpoint, grant, token, lists_ids: self.0.records.lists_ids() };
-        self.check_no_delete(&authorized).map(|()| authorized)
-    }
-
-    fn check_no_delete(&self, authorized: &Authorized) -> Result<(), Reply> {
-        if authorized.grant.no_delete
-            && let Some(change) = authorized.change()
-        {
-            if change == Operation::Delete {
-                return Err(Reply::may_not_delete());
-            }
-            // Only an owner reads a body, and an older one would overlook the restriction.
-            if !self.cluster().view().roster.all_have(FORMAT_6) {
-                let rule = "a key with `no_delete` cannot write until every process is upgraded";
-                return Err(Error::Invalid(rule.into()).into());
-            }
-        }
-        Ok(())
-    }
-
-    /// Counts a connection against its key. Unless the key says otherwise, it may have half of the
-    /// port's `places`, and an admin key all of them.
-    pub(crate) fn count_connection(
-        &self,
-        Authorized { grant, .. }: &Authorized,
-        places: u32,
-    ) -> Result<CountedConnection, Error> {
-        let half = NonZeroU32::new(places / 2).filter(|_| grant.access != Access::Admin);
-        let limit = grant.quotas.max_connections.or(half).unwrap_or(NonZeroU32::MAX);
-        self.0.usage.count_connection(grant.tenant, limit)
-    }
-
     pub(crate) fn reserve_body(
         &self,
         authorized: &Authorized,
@@ -392,15 +309,6 @@ impl Node {
         response
     }
 
-    /// An older owner would ignore the rows that a deletion's body names, and delete the whole namespace.
-    fn check_for_older_owner(&self, request: &Request) -> Result<(), Error> {
-        let is_read = || self.cluster().view().roster.all_have(FORMAT_6);
-        if request.operation != Operation::Delete || request.body.is_empty() || is_read() {
-            return Ok(());
-        }
-        freshet_api::check_deletion(&request.body)
-    }
-
     /// Charges a large reply to its key. Replies to writes are exempt, since the write is already applied.
     fn cover(&self, reply: Reply, authorized: &Authorized) -> Result<Reply, Error> {
         if reply.body.len() <= SMALL_BODY_BYTES || reply.is_covered || authorized.changes_state() {
@@ -450,128 +358,12 @@ impl Node {
         Ok(compress(&self.owner().host, reply, gzip::is_accepted(&head.headers)).await)
     }
 
-    async fn answer_router(&self, me: Incarnation, body: Bytes) -> Option<Bytes> {
-        let now = self.owner().host.now();
-        let (request, attempt, onward) = match Message::decode(&body) {
-            Ok(Message::Request { request, attempt, onward }) => (request, attempt, onward),
-            Ok(Message::Probe) => return Some(Bytes::new()),
-            Ok(Message::Note(note)) => return Some(self.0.router.suspects.witness(note).encode()),
-            Ok(Message::Outlived(nodes)) => {
-                self.0.router.suspects.survivors().hear(nodes);
-                return Some(Bytes::new());
-            }
-            Ok(Message::Steps { request }) => {
-                return Some(Steps { taken: self.owner().running.steps_of(request) }.encode());
-            }
-            Ok(Message::HeldBody(tenant, id)) => {
-                return Some(self.0.deferrals.held.get(tenant, id));
-            }
-            Ok(Message::Answered(tenant, id)) => {
-                self.0.deferrals.held.note_answered(tenant, id);
-                return Some(Bytes::new());
-            }
-            Ok(Message::Release(tenant, run)) => {
-                self.owner().parts.release((tenant, run));
-                return Some(Bytes::new());
-            }
-            Ok(Message::Report) => return Some(self.report(now).encode()),
-            Err(error) => {
-                let reason = format!("the owner could not read the request: {error}");
-                return Some(Outcome::Unavailable(reason).encode());
-            }
-        };
-        let _held = match self.hold_forwarded(&request) {
-            Ok(held) => held,
-            Err(error) => return Some(Outcome::from(error).encode()),
-        };
-        let outcome = if let Some(to) = onward {
-            let attempt = Attempt { holders: [attempt.holders[0], Some(me)], ..attempt };
-            let way = Way { change_held_since: Some(now), ..to.into() };
-            Box::pin(relay::send(self.cluster(), &request, attempt, way)).await
-        } else if !attempt.trusts_clocks && self.cluster().has_lease() {
-            Box::pin(self.owner().attempt_without_lease(&request, attempt, now)).await
-        } else {
-            self.owner().attempt(&request, attempt, now).await
-        };
-        Some(outcome.readable_by(&self.cluster().view().roster).encode())
-    }
-
-    /// Searches some segments of a spread namespace, for one of its replicas.
-    async fn answer_replica(&self, body: Bytes) -> Result<Bytes, PartReply> {
-        let call = PartCall::decode(&body).map_err(|_| PartReply::Failed)?;
-        let request = Request::behind(&call);
-        let _held = self.hold_forwarded(&request)?;
-        holder::answer(self.owner(), &request, call).await
-    }
-
-    /// Makes a call for a peer that cannot reach its callee. It declines a request that it has no room for.
-    async fn pass_on(&self, service: Service, detour: Detour) -> Option<Bytes> {
-        let arrived = self.owner().host.now();
-        let _held = match (service, Message::decode(&detour.body)) {
-            (Service::Forward, Ok(Message::Request { request, .. })) => {
-                Some(self.hold_forwarded(&request).ok()?)
-            }
-            _ => None,
-        };
-        Some(self.cluster().pass_on(service, detour, arrived).await)
-    }
-
-    /// Counts a request that came from another node, and charges its key, until the result is dropped.
-    fn hold_forwarded<'a>(&'a self, request: &Request) -> Result<impl Sized + use<'a>, Error> {
-        let in_flight = InFlight::new(&self.0.in_flight);
-        let mut memory = self.owner().body_memory(request.tenant);
-        let is_crowded = self.0.in_flight.load(Relaxed) > MOST_FREE_FORWARDED;
-        memory.cover_forwarded(request.body.len(), is_crowded)?;
-        Ok((in_flight, memory))
-    }
-
-    fn report(&self, now: Instant) -> Report {
-        let traffic = Traffic {
-            ready: self.is_ready(),
-            requests_in_flight: self.0.in_flight.load(Relaxed),
-            queued_searches: self.owner().admission.queued(),
-            search_seconds_total: self.owner().admission.busy().as_secs_f64(),
-            queries: self.0.records.queries.recent(now),
-            writes: self.0.records.writes.recent(now),
-            cache: self.namespaces().cache_load(),
-            search_delay_ms: self.owner().admission.search_delay().as_secs_f64() * 1e3,
-            followed_namespaces: self.namespaces().following().len(),
-        };
-        Report::new(traffic, self.namespaces().status())
-    }
-
     pub(crate) fn changes(&self) -> Changes<'_> {
         Changes { router: &self.0.router, deferrals: &self.0.deferrals, usage: &self.0.usage }
     }
 
     fn owner(&self) -> &Owner {
         &self.0.router.owner
-    }
-}
-
-#[async_trait]
-impl Callee for Node {
-    async fn answer(&self, to: Incarnation, service: Service, body: Bytes) -> Option<Bytes> {
-        let view = self.cluster().view();
-        if view.me != Some(to) {
-            // An answer to a probe shows that this process was only evicted, and did not die.
-            let is_probe = service == Service::Forward && body == Message::Probe.encode();
-            return (is_probe && view.own_incarnations.contains(&to)).then(Bytes::new);
-        }
-        drop(view);
-        if let Some(detour) = Detour::asked_by(&body) {
-            return Box::pin(self.pass_on(service, detour)).await;
-        }
-        match service {
-            Service::Forward => self.answer_router(to, body).await,
-            Service::Cluster => Some(Box::pin(self.cluster().handle(body)).await),
-            Service::Namespace if body.starts_with(PartCall::PREFIX) => {
-                Some(Box::pin(self.answer_replica(body)).await.unwrap_or_else(PartReply::encode))
-            }
-            Service::Namespace => Some(Box::pin(self.namespaces().handle(body)).await),
-            Service::Echo => Some(body),
-            Service::Job => None,
-        }
     }
 }
 

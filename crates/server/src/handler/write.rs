@@ -1,0 +1,143 @@
+//! Writes, and the copies that share their address and their answers.
+
+use freshet_api as api;
+use freshet_governor::Reservation;
+use freshet_host::Lane;
+use freshet_model::{CopyKind, CopyRequest, Error, WriteOutcome};
+use freshet_namespace::{Call, Failure, Identity};
+use freshet_ownership::Background;
+use futures::FutureExt;
+
+use super::{Owner, Work};
+use crate::endpoint::Operation;
+use crate::facts::Facts;
+use crate::forward::Request;
+use crate::keys::Quotas;
+use crate::keys::quotas::exceeded;
+use crate::limits::sized;
+use crate::reply::{Reply, forbidden};
+use crate::{identity, listing};
+
+/// About what an id or a number takes in JSON.
+const VALUE_BYTES: usize = 12;
+
+impl Owner {
+    pub(super) async fn write(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
+        let (mut write, parsed) = match work.request.operation {
+            Operation::Write => self.parse(work.request, api::parse_write).await?,
+            _ => self.parse_other_copy(work).boxed().await?,
+        };
+        match &write {
+            api::Write::Batch(batch) => facts.details().note_batch(batch, work.request.lists_ids),
+            api::Write::Copy(copy) => facts.details().note_copy(copy),
+        }
+        if let api::Write::Copy(copy) = &mut write {
+            copy.may_drop = work.request.may_delete();
+        }
+        let is_forbidden = matches!(&write, api::Write::Copy(it) if !work.request.may_copy(it));
+        // For a copy in the background that is an ending, which must be recorded.
+        if is_forbidden && work.request.operation != Operation::StartCopy {
+            return Ok(Reply::forbidden());
+        }
+        if !work.request.may_delete() && matches!(&write, api::Write::Batch(it) if it.removes()) {
+            return Ok(Reply::may_not_delete());
+        }
+        let call = &Call { held_bytes: parsed.request_bytes(), ..work.call.clone() };
+        let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
+        let refusal =
+            if is_forbidden { Some(forbidden()) } else { self.check_quotas(work, &write).await? };
+        self.check_writable(work)?;
+        let kind = if let api::Write::Copy(request) = &write { Some(request.kind) } else { None };
+        let mut finished_at = None;
+        let outcome = match (refusal, write) {
+            (refusal, api::Write::Copy(copy)) if copy.kind == CopyKind::Background => {
+                let copied =
+                    self.copy_in_background(work.request, (call, &copy), identity, refusal);
+                let (outcome, stamp) = copied.boxed().await?;
+                finished_at = Some(stamp);
+                outcome
+            }
+            // It may be an earlier attempt at this very write that reached the limit.
+            (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
+            (None, api::Write::Batch(batch)) => namespaces.write(call, batch, identity).await?,
+            (None, api::Write::Copy(request)) => namespaces.copy(call, &request, identity).await?,
+        };
+        facts.details().note_outcome(&outcome);
+        let total = work.attempt.waited + (self.host.now() - work.began);
+        let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
+        let ids: usize = kinds.into_iter().flatten().map(|affected| affected.ids.len()).sum();
+        let finished_at = finished_at.unwrap_or_else(|| self.host.wall_time());
+        let render = move || match kind {
+            None | Some(CopyKind::Copy) => api::render_write(&outcome, total),
+            Some(CopyKind::Branch) => api::render_branch(&outcome, total),
+            Some(CopyKind::Undelete) => api::render_delete(),
+            Some(CopyKind::Background) => {
+                api::render_ending(200, &api::render_write(&outcome, total), finished_at)
+            }
+        };
+        Ok(Reply::ok(sized(&self.host, Lane::Write, ids * VALUE_BYTES, render).await))
+    }
+
+    /// Starts that copy, or attempts to finish it.
+    async fn copy_in_background(
+        &self,
+        request: &Request,
+        (call, copy): (&Call, &CopyRequest),
+        identity: Identity,
+        refusal: Option<Error>,
+    ) -> Result<(WriteOutcome, i64), Failure> {
+        let (identity, starter) = match request.starts.as_deref() {
+            Some(key) => (identity::of(&self.host, &request.of_copy(*key)).await, Some(identity)),
+            None => (identity, None),
+        };
+        let background = Background { starter, may_begin: !request.is_token_old, refusal };
+        self.namespaces.copy_in_background(call, copy, identity, background).await
+    }
+
+    /// Parses a call that is a copy, but has an address of its own.
+    async fn parse_other_copy(&self, work: &Work<'_>) -> Result<(api::Write, Reservation), Error> {
+        let (request, parsed) = if work.request.operation == Operation::Undelete {
+            let ((), parsed) = self.parse(work.request, api::check_undeletion).await?;
+            (CopyRequest::new(work.call.name.clone(), CopyKind::Undelete), parsed)
+        } else {
+            self.parse(work.request, api::parse_background_copy).await?
+        };
+        Ok((api::Write::Copy(request), parsed))
+    }
+
+    /// The refusal, if `write` would take its key further past a limit on namespaces. Writes that are
+    /// under way are not counted, so several at once can overshoot.
+    async fn check_quotas(
+        &self,
+        work: &Work<'_>,
+        write: &api::Write,
+    ) -> Result<Option<Error>, Failure> {
+        let Some(grant) = &work.request.grant else { return Ok(None) };
+        let Quotas { max_namespaces, max_namespace_bytes, .. } = grant.quotas;
+        let (may_add, creates) = match write {
+            api::Write::Batch(batch) => (batch.may_add(), batch.creates()),
+            api::Write::Copy(_) => (true, true),
+        };
+        let max_namespaces = max_namespaces.filter(|_| creates);
+        let max_namespace_bytes = max_namespace_bytes.filter(|_| may_add);
+        if max_namespaces.is_none() && max_namespace_bytes.is_none() {
+            return Ok(None);
+        }
+        match self.namespaces.size(&work.call).boxed().await {
+            Ok(_) => {
+                let Some(limit) = max_namespace_bytes.map(|it| it.get()) else { return Ok(None) };
+                let is_full = self.namespaces.has_reached(&work.call, limit).boxed().await?;
+                Ok(is_full.then(|| exceeded("max_namespace_bytes", limit, "delete some rows")))
+            }
+            Err(Failure::Error(Error::NotFound(_))) => {
+                let Some(limit) = max_namespaces.map(|limit| limit.get() as usize) else {
+                    return Ok(None);
+                };
+                let existing = listing::count(&self.namespaces, grant, limit).boxed().await?;
+                let refusal = || exceeded("max_namespaces", limit as u64, "delete a namespace");
+                Ok((existing >= limit).then(refusal))
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+}

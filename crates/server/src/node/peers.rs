@@ -1,0 +1,138 @@
+//! What a node answers when another process calls it.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_cluster::{Callee, Detour, Incarnation, Service, Way, Wire};
+use freshet_host::{Instant, Machine};
+use freshet_model::Error;
+use freshet_namespace::{PartCall, PartReply};
+
+use super::{InFlight, Node};
+use crate::forward::{Attempt, Message, Outcome, Request, Steps};
+use crate::handler::holder;
+use crate::routing::relay;
+use crate::status::{Report, Traffic};
+
+/// No limit on connections bounds the requests that peers pass on. So once this many requests are in
+/// flight, a further one gets no memory for free.
+const MOST_FREE_FORWARDED: usize = 256;
+
+#[async_trait]
+impl Callee for Node {
+    async fn answer(&self, to: Incarnation, service: Service, body: Bytes) -> Option<Bytes> {
+        let view = self.cluster().view();
+        if view.me != Some(to) {
+            // An answer to a probe shows that this process was only evicted, and did not die.
+            let is_probe = service == Service::Forward && body == Message::Probe.encode();
+            return (is_probe && view.own_incarnations.contains(&to)).then(Bytes::new);
+        }
+        drop(view);
+        if let Some(detour) = Detour::asked_by(&body) {
+            return Box::pin(self.pass_on(service, detour)).await;
+        }
+        match service {
+            Service::Forward => self.answer_router(to, body).await,
+            Service::Cluster => Some(Box::pin(self.cluster().handle(body)).await),
+            Service::Namespace if body.starts_with(PartCall::PREFIX) => {
+                Some(Box::pin(self.answer_replica(body)).await.unwrap_or_else(PartReply::encode))
+            }
+            Service::Namespace => Some(Box::pin(self.namespaces().handle(body)).await),
+            Service::Echo => Some(body),
+            Service::Job => None,
+        }
+    }
+}
+
+impl Node {
+    pub(super) async fn answer_router(&self, me: Incarnation, body: Bytes) -> Option<Bytes> {
+        let now = self.owner().host.now();
+        let (request, attempt, onward) = match Message::decode(&body) {
+            Ok(Message::Request { request, attempt, onward }) => (request, attempt, onward),
+            Ok(Message::Probe) => return Some(Bytes::new()),
+            Ok(Message::Note(note)) => return Some(self.0.router.suspects.witness(note).encode()),
+            Ok(Message::Outlived(nodes)) => {
+                self.0.router.suspects.survivors().hear(nodes);
+                return Some(Bytes::new());
+            }
+            Ok(Message::Steps { request }) => {
+                return Some(Steps { taken: self.owner().running.steps_of(request) }.encode());
+            }
+            Ok(Message::HeldBody(tenant, id)) => {
+                return Some(self.0.deferrals.held.get(tenant, id));
+            }
+            Ok(Message::Answered(tenant, id)) => {
+                self.0.deferrals.held.note_answered(tenant, id);
+                return Some(Bytes::new());
+            }
+            Ok(Message::Release(tenant, run)) => {
+                self.owner().parts.release((tenant, run));
+                return Some(Bytes::new());
+            }
+            Ok(Message::Report) => return Some(self.report(now).encode()),
+            Err(error) => {
+                let reason = format!("the owner could not read the request: {error}");
+                return Some(Outcome::Unavailable(reason).encode());
+            }
+        };
+        let _held = match self.hold_forwarded(&request) {
+            Ok(held) => held,
+            Err(error) => return Some(Outcome::from(error).encode()),
+        };
+        let outcome = if let Some(to) = onward {
+            let attempt = Attempt { holders: [attempt.holders[0], Some(me)], ..attempt };
+            let way = Way { change_held_since: Some(now), ..to.into() };
+            Box::pin(relay::send(self.cluster(), &request, attempt, way)).await
+        } else if !attempt.trusts_clocks && self.cluster().has_lease() {
+            Box::pin(self.owner().attempt_without_lease(&request, attempt, now)).await
+        } else {
+            self.owner().attempt(&request, attempt, now).await
+        };
+        Some(outcome.readable_by(&self.cluster().view().roster).encode())
+    }
+
+    /// Searches some segments of a spread namespace, for one of its replicas.
+    async fn answer_replica(&self, body: Bytes) -> Result<Bytes, PartReply> {
+        let call = PartCall::decode(&body).map_err(|_| PartReply::Failed)?;
+        let request = Request::behind(&call);
+        let _held = self.hold_forwarded(&request)?;
+        holder::answer(self.owner(), &request, call).await
+    }
+
+    /// Makes a call for a peer that cannot reach its callee. It declines a request that it has no room for.
+    async fn pass_on(&self, service: Service, detour: Detour) -> Option<Bytes> {
+        let arrived = self.owner().host.now();
+        let _held = match (service, Message::decode(&detour.body)) {
+            (Service::Forward, Ok(Message::Request { request, .. })) => {
+                Some(self.hold_forwarded(&request).ok()?)
+            }
+            _ => None,
+        };
+        Some(self.cluster().pass_on(service, detour, arrived).await)
+    }
+
+    /// Counts a request that came from another node, and charges its key, until the result is dropped.
+    fn hold_forwarded<'a>(&'a self, request: &Request) -> Result<impl Sized + use<'a>, Error> {
+        let in_flight = InFlight::new(&self.0.in_flight);
+        let mut memory = self.owner().body_memory(request.tenant);
+        let is_crowded = self.0.in_flight.load(Relaxed) > MOST_FREE_FORWARDED;
+        memory.cover_forwarded(request.body.len(), is_crowded)?;
+        Ok((in_flight, memory))
+    }
+
+    fn report(&self, now: Instant) -> Report {
+        let traffic = Traffic {
+            ready: self.is_ready(),
+            requests_in_flight: self.0.in_flight.load(Relaxed),
+            queued_searches: self.owner().admission.queued(),
+            search_seconds_total: self.owner().admission.busy().as_secs_f64(),
+            queries: self.0.records.queries.recent(now),
+            writes: self.0.records.writes.recent(now),
+            cache: self.namespaces().cache_load(),
+            search_delay_ms: self.owner().admission.search_delay().as_secs_f64() * 1e3,
+            followed_namespaces: self.namespaces().following().len(),
+        };
+        Report::new(traffic, self.namespaces().status())
+    }
+}

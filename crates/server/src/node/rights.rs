@@ -1,0 +1,103 @@
+//! Whether a request may be made: its key, and what the cluster requires of a change.
+
+use std::num::NonZeroU32;
+
+use freshet_cluster::FORMAT_6;
+use freshet_model::Error;
+use http::request::Parts as Head;
+
+use super::Node;
+use crate::authorized::Authorized;
+use crate::endpoint::{Endpoint, Operation, fetched_token};
+use crate::forward::Request;
+use crate::identity;
+use crate::keys::Access;
+use crate::keys::quotas::CountedConnection;
+use crate::reply::Reply;
+
+impl Node {
+    /// Checks all that can be checked before the body is read, the key first.
+    pub(crate) fn authorize(&self, head: &Head) -> Result<Authorized, Reply> {
+        let authorized = self.check_key(head)?;
+        if authorized.change() == Some(Operation::Delete)
+            && head.uri.query().is_some_and(|it| !it.is_empty())
+        {
+            let rule = "DELETE removes the whole namespace, and takes no parameters: \
+                        to delete some rows, send a write with `deletes` or `delete_by_filter`";
+            return Err(Error::Invalid(rule.into()).into());
+        }
+        if authorized.change().is_some() {
+            freshet_api::check_no_parameters(head.uri.query().unwrap_or(""))?;
+        }
+        if self.owner().limits.requires_idempotency_key
+            && authorized.changes_state()
+            && authorized.token.is_none()
+            && identity::idempotency_key(&head.headers).is_none()
+        {
+            let rule = "this cluster requires an `Idempotency-Key` header with every change: \
+                        make a new random one for each, and repeat it with each resend";
+            return Err(Error::Invalid(rule.into()).into());
+        }
+        Ok(authorized)
+    }
+
+    /// Whether the request's key allows it now.
+    pub(crate) fn check_key(&self, head: &Head) -> Result<Authorized, Reply> {
+        let grant = self.0.keys.authenticate(&head.headers, || self.owner().host.wall_time())?;
+        let (endpoint, token) = match fetched_token(&head.method, head.uri.path()).transpose()? {
+            Some((name, _)) if !grant.covers(&name) => return Err(Reply::forbidden()),
+            Some((name, token)) => {
+                let token = self.0.deferrals.open(token, &name, grant.tenant)?;
+                if !token.serves(&grant) {
+                    return Err(Reply::forbidden());
+                }
+                (Endpoint::Namespace(name, token.operation), Some(Box::new(token)))
+            }
+            None => (Endpoint::parse(&head.method, head.uri.path())?, None),
+        };
+        let foreign = matches!(&endpoint, Endpoint::Namespace(name, _) if !grant.covers(name));
+        if foreign || !grant.access.includes(endpoint.access()) {
+            return Err(Reply::forbidden());
+        }
+        let authorized =
+            Authorized { endpoint, grant, token, lists_ids: self.0.records.lists_ids() };
+        self.check_no_delete(&authorized).map(|()| authorized)
+    }
+
+    fn check_no_delete(&self, authorized: &Authorized) -> Result<(), Reply> {
+        if authorized.grant.no_delete
+            && let Some(change) = authorized.change()
+        {
+            if change == Operation::Delete {
+                return Err(Reply::may_not_delete());
+            }
+            // Only an owner reads a body, and an older one would overlook the restriction.
+            if !self.cluster().view().roster.all_have(FORMAT_6) {
+                let rule = "a key with `no_delete` cannot write until every process is upgraded";
+                return Err(Error::Invalid(rule.into()).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// An older owner would ignore the rows that a deletion's body names, and delete the whole namespace.
+    pub(super) fn check_for_older_owner(&self, request: &Request) -> Result<(), Error> {
+        let is_read = || self.cluster().view().roster.all_have(FORMAT_6);
+        if request.operation != Operation::Delete || request.body.is_empty() || is_read() {
+            return Ok(());
+        }
+        freshet_api::check_deletion(&request.body)
+    }
+
+    /// Counts a connection against its key. Unless the key says otherwise, it may have half of the
+    /// port's `places`, and an admin key all of them.
+    pub(crate) fn count_connection(
+        &self,
+        Authorized { grant, .. }: &Authorized,
+        places: u32,
+    ) -> Result<CountedConnection, Error> {
+        let half = NonZeroU32::new(places / 2).filter(|_| grant.access != Access::Admin);
+        let limit = grant.quotas.max_connections.or(half).unwrap_or(NonZeroU32::MAX);
+        self.0.usage.count_connection(grant.tenant, limit)
+    }
+}
