@@ -236,8 +236,7 @@ fn a_namespace_that_has_lost_everything_outside_its_own_folder_loses_nothing_mor
             rig.restart_node().await;
             if is_written {
                 rig.fleet.start(NODE + 1);
-                let _unlisted = rig.world.refuse_listings(NODE);
-                rig.append(NAME, 10..20).await;
+                assert_eq!(rig.try_write(NAME, &[10], &[], None).await, 500);
             }
             notice_and_repair(rig, &exact, expected, CENSUS_TIME).await;
         });
