@@ -107,8 +107,8 @@ impl Registry {
             .then(|| now + MAX_WAIT)
     }
 
-    /// Call it just before `head` is claimed.
-    pub(super) fn start_listing(&self, name: &Name, head: &Head) -> Listing {
+    /// Call it just before `head` is claimed. Nobody waits if it `was_ours` when it was released.
+    pub(super) fn start_listing(&self, name: &Name, head: &Head, was_ours: bool) -> Listing {
         let (context, name, from) = (self.context.clone(), name.clone(), head.position);
         let list = async move {
             let mut pauses = PAUSES_IN_SECONDS.into_iter().map(Duration::from_secs);
@@ -120,7 +120,7 @@ impl Registry {
             }
         };
         let listed = self.context.host.spawn(Share::current().scope(Box::pin(list)));
-        Listing { listed, wait_until: self.listing_deadline(head.owner) }
+        Listing { listed, wait_until: self.listing_deadline(head.owner).filter(|_| !was_ours) }
     }
 
     /// Comes before a "not found" that rests on `found`, which is blank if it is there at all.

@@ -413,6 +413,7 @@ impl Registry {
         // Read only now, so that it includes the requests that joined while the head was read.
         let guess = intent.lock().guess.take();
         let intent = intent.lock().clone();
+        let was_ours = self.released_heads.has(name, head);
         let guess = self.check_guess(name, guess.filter(|_| note == NameNote::Sound), head);
         if guess.as_ref().is_some_and(|it| it.spares_claim) {
             // Whoever has joined in this instant starts another opening.
@@ -437,7 +438,7 @@ impl Registry {
             Box::pin(self.check_unclaimed(name, head, &listed)).await?;
         }
         let is_checked = lacks_floor || is_listed && found.is_none();
-        let listing = (!is_checked).then(|| self.start_listing(name, head));
+        let listing = (!is_checked).then(|| self.start_listing(name, head, was_ours));
         if head.failed_opens.is_none() && head.owner.is_none() {
             self.passed_on.forget(name);
         }

@@ -60,6 +60,12 @@ impl ReleasedHeads {
         }
     }
 
+    /// Whether `head` is the one that this node last released.
+    pub fn has(&self, name: &Name, head: &Head) -> bool {
+        let ours = self.table.lock().heads.get(name).map(|it| it.head.clone());
+        ours.is_some_and(|ours| Head::decode(&ours).is_ok_and(|ours| ours.token == head.token))
+    }
+
     pub fn forget(&self, name: &Name) {
         self.table.lock().remove(name);
     }

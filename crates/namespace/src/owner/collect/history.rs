@@ -1,7 +1,7 @@
 //! Checking by a listing that a tenure did not begin from an old head, or from none where there was one.
 //!
-//! No request waits for that, or throttled listings would stop every takeover. An owner checks before it
-//! deletes an orphan or anything that it inherited, and gives the namespace up if its head is ruled out.
+//! An owner checks as it begins, and in full before it deletes an orphan or anything that it inherited. It gives
+//! the namespace up if its head is ruled out.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -44,7 +44,14 @@ impl History {
         let listed = list_abridged(&context.bucket, name).await?.listed;
         let saved = read_current_head(&context.bucket, name).await?;
         let head = saved.ok_or_else(|| missing(&paths::head(name)))?.head;
-        self.judge(&head, &listed, |position| head.has_filled(position)).await
+        self.judge(&head, &listed, |position| head.has_filled(position)).await?;
+        self.note_checked();
+        Ok(())
+    }
+
+    /// A listing of all the namespace's objects has passed.
+    pub(super) fn note_checked(&self) {
+        self.is_checked.store(true, Ordering::SeqCst);
     }
 
     /// Fails if what was `listed` rules out `head`. That is a [revision](Tenure::revise) which was made
@@ -85,6 +92,6 @@ impl History {
             refuse_every_head(bucket, name, damage).await?;
             self.tenure.end(Ending::Untidy);
         }
-        checked.inspect(|()| self.is_checked.store(true, Ordering::SeqCst))
+        checked
     }
 }

@@ -52,6 +52,7 @@ impl Collector {
         let tail = self.tail()?;
         self.ensure_marker().await?;
         self.history.check_head(self.tenure.revise(&saved), &listed, &tail).await?;
+        self.history.note_checked();
         // Only under the head's lock does an output go from being open to being named, or an entry from the tail to a segment.
         let work = OwnersWork { epoch: *epoch, tail: &tail, may_publish: &|id| self.is_open(id) };
         let orphan =
