@@ -1,9 +1,8 @@
 # A deletion did not repair another cluster's entry that it could not read, or that landed later
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost service
-- **Test:** `deleting_repairs_another_clusters_entry_without_meeting_it` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
-- **Left:** If another cluster's entry lands in a deleted namespace's log, and the node that deleted it has since stopped in good order, the head is taken for a copy's. Requests to that name then get a 500 until the guide's manual repair, and nothing is lost. `deleting_repairs_another_clusters_entry_that_lands_after_the_node_has_stopped` is expected to fail.
+- **Test:** `deleting_repairs_another_clusters_entry_without_meeting_it` and `deleting_repairs_another_clusters_entry_that_lands_after_the_node_has_stopped` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
 
 ## How it showed
 
@@ -29,4 +28,5 @@ A foreign object that no deletion covers [still needs the manual repair](ruled_o
 
 ## Attempts to break it
 
-A copy that runs without being adopted has the same id. Someone else staged that, and [its deleted head and floor got our entries collected](copy_deletes_our_entries.md). The fix for that brought back the case that is left.
+A copy that runs without being adopted has the same id. Someone else staged that, and [its deleted head and floor got our entries collected](copy_deletes_our_entries.md). The fix for that asks for the deleting node's pulse, which an orderly stop took away.
+So a node that has deleted a namespace now records its count in `roster-retired` as it stops, which takes a GET and a PUT. That object keeps the last 1,024 counts. Under an older deletion, a foreign entry [needs the manual repair](ruled_out_cannot_be_deleted.md).

@@ -2,15 +2,23 @@
 //!
 //! Such a process may only have been paused or cut off, and may find no peer left to vouch for the store.
 //! A store that has its latest count here is as current as one that still has its pulse, so it goes on.
+//!
+//! A process that stops in good order records its own count, if a head has a [mark](super::pulse::PulseMark) of it.
+
+use std::time::Duration;
 
 use freshet_bucket::{Bucket, Swapped, Unreachable};
 use freshet_format::envelope::{self, Stored};
 use serde::{Deserialize, Serialize};
 
+use super::pulse;
+use super::state::Shared;
 use crate::roster::RETIRED_PULSES_KEY;
 
-/// Beyond these the oldest are forgotten. It takes as many crashes to push one out.
+/// Beyond these the oldest are forgotten. It takes the end of as many processes to push one out.
 const MAX_RETIRED: usize = 1024;
+/// A stopping process leaves its pulse behind, rather than wait for longer.
+const RECORD_LIMIT: Duration = Duration::from_secs(2);
 
 #[derive(Default, Serialize, Deserialize)]
 struct RetiredPulses {
@@ -35,6 +43,13 @@ pub(super) async fn add(bucket: &Bucket, pulses: Vec<(String, u64)>) -> Result<(
         Swapped::Saved(_) => Ok(()),
         _ => Err(Unreachable::new("the dead pulses could not be recorded".into())),
     }
+}
+
+/// Adds this process's pulse. If that fails, as when several stop together, the pulse must stay. It is
+/// then retired like a dead one.
+pub(super) async fn add_own(shared: &Shared) -> bool {
+    let own = vec![(pulse::key(shared.first_token), shared.lock().0.pulse.saved)];
+    matches!(shared.host.timeout(RECORD_LIMIT, add(&shared.bucket, own)).await, Ok(Ok(())))
 }
 
 /// Whether the pulse at `key` was deleted with a count of at least `saved`.

@@ -315,7 +315,6 @@ fn deleting_repairs_another_clusters_entry_without_meeting_it() {
 
 /// A process that stops in good order takes its pulse with it.
 #[test]
-#[should_panic(expected = "known bug deletion_misses_foreign_entry")]
 fn deleting_repairs_another_clusters_entry_that_lands_after_the_node_has_stopped() {
     let key = slot(NAME, 1, 0);
     let other = super::log::entry_of_another_cluster(&key);
@@ -325,7 +324,10 @@ fn deleting_repairs_another_clusters_entry_that_lands_after_the_node_has_stopped
         rig.fleet.stop(NODE).await;
         rig.kill_all_and_let_requests_land().await;
         rig.replace(&key, other);
-        assert!(rig.damage().await.is_empty(), "known bug deletion_misses_foreign_entry");
+        assert_eq!(rig.damage().await, [""; 0]);
+        rig.restart_node().await;
+        rig.write(NAME, &[7], &[]).await;
+        check_repaired(rig, Ok(json!([{"id": 7, "tenant": NAME}]))).await;
     });
 }
 
