@@ -97,7 +97,7 @@ impl Wishes {
             Some(it) => {
                 let mut members = it.sponsors.iter().filter_map(|it| view.member(*it));
                 // Without a second sponsor, the loss of two processes needs an operator. But one raises the quorum,
-                // and a process that has rejoined may be from the other side of a split.
+                // and a process that has rejoined unheard may be from the other side of a split.
                 let is_fresh = |other: &Member| {
                     !other.has_rejoined
                         && other.incarnation != it.node

@@ -292,7 +292,7 @@ fn a_node_that_is_down_to_one_sponsor_takes_a_second_at_once() {
 
 #[test]
 #[should_panic(expected = "known bug two_losses_after_a_restart")]
-fn a_process_that_has_rejoined_is_taken_as_a_second_sponsor_at_once() {
+fn a_process_that_has_rejoined_across_a_split_is_taken_as_a_second_sponsor_at_once() {
     assert!(takes_second_sponsor_at_once(true), "known bug two_losses_after_a_restart");
 }
 

@@ -100,7 +100,7 @@ pub struct Member {
     /// It was started with no weight, so its lack of one does not mean that it is stopping or sick.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_router: bool,
-    /// Its process has been evicted before, and so may well be again.
+    /// Its process has rejoined though some member did not answer it, or keeps being evicted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_rejoined: bool,
     /// The group of machines that may fail together with it, if the operator named one.

@@ -84,6 +84,26 @@ fn an_owner_that_vanishes_with_two_sponsors_holds_writes_up_until_an_operator_fe
 }
 
 #[test]
+fn one_of_three_processes_outlives_the_others_just_after_a_pause() {
+    let only_three = |plan: &mut Plan| {
+        sponsored(plan);
+        (plan.nodes, plan.indexers) = (3, 0);
+    };
+    tell(only_three, async |client| {
+        let (fleet, (mut group, _)) = (&client.fleet, owner_with(client, 2).await);
+        let survivor = group.pop().unwrap();
+        let paused = fleet.computer(survivor).unwrap().pause();
+        sleep(ms(5_000)).await;
+        drop(paused);
+        sleep(ms(500)).await;
+        fleet.settle().await;
+        sleep(ms(1_500)).await;
+        group.iter().for_each(|it| fleet.vanish(*it));
+        succeed(client, survivor, upsert(client, [1], 1)).await;
+    });
+}
+
+#[test]
 fn a_cluster_that_is_replaced_without_evidence_waits_for_an_operator() {
     tell(sponsored, async |client| {
         let fleet = &client.fleet;
