@@ -1,10 +1,8 @@
 # When the winner of a split died, the loser waited out its longest back-off
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost service
-- **Workaround:** Wait.
-- **Test:** `the_loser_of_a_split_soon_serves_once_the_winner_has_died` and `a_node_does_not_follow_an_indexer_back_into_a_split` in `testing/simulation/tests/scenarios/pools.rs`
-- **Left:** If the side that won a partition dies, and no indexer from before the partition answers, the other side cannot tell that from the partition going on. It may wait up to 24 s before it serves. Nothing is lost. `the_loser_of_a_split_soon_serves_if_no_indexer_can_tell_it_of_the_winners_death` is expected to fail.
+- **Test:** `the_loser_of_a_split_soon_serves_once_the_winner_has_died`, `the_loser_of_a_split_soon_serves_if_no_indexer_can_tell_it_of_the_winners_death` and `a_node_does_not_follow_an_indexer_back_into_a_split` in `testing/simulation/tests/scenarios/pools.rs`
 
 ## How it showed
 
@@ -22,14 +20,16 @@ An evicted node that no node answers asks up to three indexers to ping those nod
 It asks only indexers that kept their place when it lost its own. One that was admitted later may be on the losing side too, and to follow it back would add to the churn.
 No message has changed.
 
-The first test was seen to fail without the fix, after 21 s. The second guards against churn, and passed before it too.
+If nobody answers at all, it [reads the silent members' pulses](../../crates/cluster/src/process/still_pulses.rs), and takes the short back-off once those have stood still for 2 s.
+
+The first two tests were seen to fail without their fixes. The third guards against churn, and passed before it too.
 The case that showed the bug passes on a development build: the first write took 2.6 s with the link still cut, and 2.9 s with it healed.
 
 ## Cost
 
 While it is out and unheard, a node sends up to three more pings and nine indirect pings in each round, and a round takes about 250 ms longer if the indexers are silent too.
 The survivor must still evict the dead node itself, about 3 s after it returns.
-If no indexer from before its eviction answers, it cannot tell a death from a split, and waits for up to 24 s, as it always has in a cluster without indexers.
+While nobody answers, each round also makes up to three GETs. A member that has rejoined has one more number in the roster, under `format-7`.
 
 ## Attempts to break it
 

@@ -100,6 +100,7 @@ fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> 
         weight: 1,
         is_router: false,
         has_rejoined: false,
+        first_token: None,
         features: Default::default(),
         memory_bytes: None,
         lease: None,

@@ -103,6 +103,9 @@ pub struct Member {
     /// Its process has rejoined though some member did not answer it, or keeps being evicted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_rejoined: bool,
+    /// The token that names its pulse, if that is not its incarnation's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_token: Option<u64>,
     /// The group of machines that may fail together with it, if the operator named one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
@@ -403,6 +406,7 @@ pub(crate) mod tests {
             weight: 1,
             is_router: false,
             has_rejoined: false,
+            first_token: None,
             zone: None,
             machine: None,
             place: None,

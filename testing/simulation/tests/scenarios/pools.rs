@@ -128,12 +128,11 @@ fn the_loser_of_a_split_soon_serves_once_the_winner_has_died() {
 }
 
 #[test]
-#[should_panic(expected = "known bug survivor_waits_out_back_off")]
 fn the_loser_of_a_split_soon_serves_if_no_indexer_can_tell_it_of_the_winners_death() {
     let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (2, 0);
     tell(adjust, async |client| {
         let took = time_to_replace_the_winner(client, false).await;
-        assert!(took < ms(8_000), "known bug survivor_waits_out_back_off: {took:?}");
+        assert!(took < ms(8_000), "{took:?}");
     });
 }
 

@@ -91,6 +91,7 @@ impl Fixture {
             weight: 1,
             is_router: false,
             has_rejoined: false,
+            first_token: None,
             zone: None,
             machine: None,
             place: None,
