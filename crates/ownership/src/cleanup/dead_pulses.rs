@@ -1,11 +1,11 @@
-//! Deleting the pulses that crashed processes leave behind.
+//! Deleting the pulses that crashed processes leave behind, and their [probes](super::dead_probes).
 //!
 //! A running process changes its pulse once a second. The node that has been a member for longest reads
 //! them all once an hour, and deletes those that have not changed since its last look. A process that was
 //! only paused for that long writes its pulse again, once a peer that has its own has vouched for the store,
 //! or it has found the record of that deletion.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use freshet_storage::list::list_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::cleanup::census::is_oldest_node;
+use crate::cleanup::dead_probes;
 
 /// Far longer than any lease, which is what a pulse tells whoever replaces a lost roster.
 const PERIOD: Duration = Duration::from_secs(3600);
@@ -28,14 +29,15 @@ const CONCURRENT_READS: usize = 32;
 type Versions = BTreeMap<String, Bytes>;
 
 pub(crate) async fn run(context: Arc<Context>) {
-    let mut last = Versions::new();
+    let (mut last, mut probes) = (Versions::new(), BTreeSet::new());
+    let bucket = context.bucket.replaying();
     loop {
         context.host.sleep(PERIOD).await;
-        if is_oldest_node(&context.cluster.view())
-            && let Ok(seen) = delete_unchanged(&context.bucket.replaying(), &last).await
-        {
-            last = seen;
+        if !is_oldest_node(&context.cluster.view()) {
+            continue;
         }
+        last = delete_unchanged(&bucket, &last).await.unwrap_or(last);
+        probes = dead_probes::delete_old(&bucket, &probes).await.unwrap_or(probes);
     }
 }
 

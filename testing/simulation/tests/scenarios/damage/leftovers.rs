@@ -112,3 +112,20 @@ fn collect_beside_locked_objects(retention: Option<Duration>, collected_within: 
         .unwrap();
     }
 }
+
+#[test]
+fn the_probes_of_a_killed_process_are_deleted_and_the_doctors_verdict_is_not() {
+    tell_afresh(async |rig| {
+        let dead = [
+            format!("probes/{:016x}-challenge", 7),
+            format!("probes/{:032x}-taken", 7),
+            format!("probes/{:032x}-doctor/a", 7),
+        ];
+        let kept = ["probes/a-strangers", "probes/unsafe"].map(String::from);
+        dead.iter().chain(&kept).for_each(|key| drop(rig.replace(key, Some("x".into()))));
+        sleep(ms(3_700_000)).await;
+        assert_eq!(rig.keys("probes/").len(), 5, "one look cannot tell that they are unused");
+        sleep(ms(3_600_000)).await;
+        assert_eq!(rig.keys("probes/"), kept.into());
+    });
+}
