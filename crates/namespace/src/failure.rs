@@ -14,6 +14,8 @@ pub enum Failure {
     Elsewhere(Option<Incarnation>),
     /// After `Unavailable` nothing was done, and the router tries again until its deadline.
     Error(Error),
+    /// An `Unavailable` that takes an operator, so the router does not try again.
+    Lasting(Error),
 }
 
 impl From<Error> for Failure {

@@ -73,7 +73,7 @@ pub(crate) async fn confirm(
     match confirmed.await {
         Ok(confirmation) => Reply::Confirmed(confirmation),
         Err(Failure::Elsewhere(owner)) => Reply::Elsewhere(owner),
-        Err(Failure::Error(error)) => Reply::Failed(error.to_string()),
+        Err(Failure::Error(error) | Failure::Lasting(error)) => Reply::Failed(error.to_string()),
     }
 }
 

@@ -217,10 +217,13 @@ impl Namespaces {
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
         self.registry.context.cluster.check_no_outage()?;
+        let mut is_in_doubt = false;
         if let Some(follower) = self.registry.stand_in(&call.name) {
             match follower.query(call, request).await {
                 // Only an owner can answer, and the claim will say why there is none.
-                Err(Failure::Elsewhere(_) | Failure::Error(Error::SnapshotLost)) => {}
+                Err(Failure::Elsewhere(_) | Failure::Error(Error::SnapshotLost)) => {
+                    is_in_doubt = follower.was_probed_since(call.arrived);
+                }
                 answer => return answer,
             }
         }
@@ -233,7 +236,11 @@ impl Namespaces {
         let answer = async {
             self.open_for(purpose, call).await?.for_request().query(call, request, true).await
         };
-        self.beside_dry_run(&call.name, request, answer).await
+        match self.beside_dry_run(&call.name, request, answer).await {
+            // A stand-in may answer it, once it has caught up.
+            Err(Failure::Lasting(error)) if !is_in_doubt => Err(error.into()),
+            answer => answer,
+        }
     }
 
     async fn open_for(&self, purpose: Purpose, call: &Call) -> Result<Arc<Owned>, Failure> {
@@ -616,7 +623,7 @@ impl Namespaces {
                 match Box::pin(self.sweeper.visit(&name, markers, false)).await {
                     Ok(()) => {}
                     Err(Failure::Elsewhere(_)) => return Err(no_longer_owner()),
-                    Err(Failure::Error(error)) => return Err(error),
+                    Err(Failure::Error(error) | Failure::Lasting(error)) => return Err(error),
                 }
             }
         }

@@ -50,7 +50,7 @@ pub(crate) async fn answer(registry: &Arc<Registry>, name: &Name) -> Result<Repl
     let owned = match registry.open(name, Intent::existing(true), deadline).await {
         Ok(owned) => owned,
         Err(Failure::Elsewhere(_)) => return Err(no_longer_owner()),
-        Err(Failure::Error(error)) => return Err(error),
+        Err(Failure::Error(error) | Failure::Lasting(error)) => return Err(error),
     };
     if owned.owner.replica().documents()?.existing()?.is_some() {
         return Err(Error::NameInUse(name.to_string()));

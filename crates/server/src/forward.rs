@@ -288,6 +288,7 @@ impl From<Failure> for Outcome {
         match failure {
             Failure::Elsewhere(owner) => Self::Elsewhere(owner),
             Failure::Error(error) => error.into(),
+            Failure::Lasting(error) => Self::Replied(error.into()),
         }
     }
 }

@@ -17,6 +17,8 @@ use crate::{Incarnation, Member, Roster, Sponsorship, Standing, View};
 /// stopped saying yes, so wrong evidence does harm only if a node and a quorum were frozen with their clocks.
 pub(crate) const EVIDENCE_DELAY: Duration = Duration::from_secs(4);
 const _: () = assert!(EVIDENCE_DELAY.as_millis() > 2 * super::MAX_ROSTER_AGE.as_millis());
+/// Ample for its sponsors to be evicted too, and for evidence to count.
+const OVERDUE_AFTER: Duration = Duration::from_secs(15);
 /// Strikes go to the roster only this long after the eviction. A claimant collects its own, and a node that
 /// is alive has recorded its end by then, which saves a swap for each sponsor.
 const STRIKE_DELAY: Duration = Duration::from_millis(1500);
@@ -79,6 +81,10 @@ impl Fencing {
         let record = roster.sponsorship(node)?;
         let left = Vec::from_iter(self.left(record));
         (left.len() >= record.quorum).then_some(left)
+    }
+
+    pub(crate) fn is_overdue(&self, node: Incarnation, now: Instant) -> bool {
+        self.evicted_at.get(&node).is_some_and(|at| now >= *at + OVERDUE_AFTER)
     }
 
     /// The processes about which evidence would count now, each after the node that it keeps unfenced.

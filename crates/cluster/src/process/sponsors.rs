@@ -86,7 +86,10 @@ pub(super) async fn fence(shared: &Shared, node: Incarnation) -> Result<(), Unfe
     while words_wanted().is_some() {
         if calls.is_empty() {
             let name = shared.view.load().roster.former_member(node).map(|it| it.name.clone());
-            return Err(Unfenced { name: name.unwrap_or_default() });
+            let (state, now) = shared.lock();
+            let is_overdue =
+                !state.membership.presumes_death() && state.freshness.fencing.is_overdue(node, now);
+            return Err(Unfenced { name: name.unwrap_or_default(), is_overdue });
         }
         tokio::select! {
             biased;

@@ -71,7 +71,7 @@ fn reply_with(failure: Failure) -> Reply {
         Failure::Error(Error::NotFound(_)) => Reply::NotFound,
         Failure::Error(Error::Damaged(reason)) => Reply::Damaged(reason),
         Failure::Error(Error::KeyRefused(reason)) => Reply::KeyRefused(reason),
-        Failure::Error(error) => Reply::Failed(error.to_string()),
+        Failure::Error(error) | Failure::Lasting(error) => Reply::Failed(error.to_string()),
     }
 }
 

@@ -475,7 +475,7 @@ impl Registry {
         head: &Head,
         owner: Incarnation,
         purpose: Purpose,
-    ) -> Result<(), Error> {
+    ) -> Result<(), Failure> {
         let context = &self.context;
         let fenced = Box::pin(context.cluster.fence(owner)).await;
         // With a lease, a follower's probes would trust our clock, which the query's router may not.
@@ -487,7 +487,10 @@ impl Registry {
             let start = || Follower::start(replica(), owner, &self.followers);
             self.followed.write().stand_in_for(name, owner, context.host.now(), start);
         }
-        fenced.map_err(unavailable)
+        fenced.map_err(|unfenced| match unfenced.is_overdue {
+            true => Failure::Lasting(unavailable(unfenced)),
+            false => unavailable(unfenced).into(),
+        })
     }
 
     /// The follower that answers for `name` while its last owner is not fenced.

@@ -83,7 +83,7 @@ async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16
             return Attempt::Refused(503);
         }
         Err(Failure::Error(error)) => (api::status(&error), api::render_error(&error)),
-        Err(Failure::Elsewhere(_)) => return Attempt::Refused(503),
+        Err(Failure::Elsewhere(_) | Failure::Lasting(_)) => return Attempt::Refused(503),
     };
     match status {
         429 => Attempt::Refused(status),

@@ -104,6 +104,24 @@ fn one_of_three_processes_outlives_the_others_just_after_a_pause() {
 }
 
 #[test]
+fn a_write_that_waits_only_for_an_operator_is_refused_at_once() {
+    tell(sponsored, async |client| {
+        let (fleet, (group, survivor)) = (&client.fleet, owner_with(client, 2).await);
+        group.iter().for_each(|it| fleet.vanish(*it));
+        sleep(LONG_ENOUGH).await;
+        let sent = fleet.world.now();
+        let attempt = client.try_once(survivor, NAME, upsert(client, [1], 1), CALM_PATIENCE).await;
+        let took = fleet.world.now() - sent;
+        assert!(attempt == Attempt::Refused(503) && took < ms(2_000), "{attempt:?} after {took:?}");
+        // The first query starts a follower.
+        client.try_once(survivor, NAME, READ, CALM_PATIENCE).await;
+        assert_ne!(client.try_once(survivor, NAME, READ, ms(3_000)).await, Attempt::Unknown);
+        fleet.world.fence_the_vanished().await;
+        succeed(client, survivor, upsert(client, [2], 2)).await;
+    });
+}
+
+#[test]
 fn a_cluster_that_is_replaced_without_evidence_waits_for_an_operator() {
     tell(sponsored, async |client| {
         let fleet = &client.fleet;
