@@ -276,6 +276,10 @@ impl PeerTable {
         all.filter(|(_, vitals)| vitals.is_believed(now)).collect()
     }
 
+    pub(crate) fn is_suspect(&self, peer: Incarnation, health: Health) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| peer.liveness.is_suspect(health))
+    }
+
     /// How many peers may be about to be evicted.
     pub(crate) fn suspects(&self, health: Health) -> usize {
         self.peers.values().filter(|peer| peer.liveness.is_suspect(health)).count()
