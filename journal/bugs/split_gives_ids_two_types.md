@@ -1,11 +1,9 @@
 # `--namespace-column` gave new namespaces another type of id or vector
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** broken promise
 - **Found by:** an independent tester of upgrades
 - **Test:** `new_namespaces_get_the_id_and_the_vector_of_the_existing_ones` in `crates/freshet/tests/cluster/import_faithful.rs`
-- **Workaround:** Give those types in `--schema`.
-- **Left:** All of it.
 
 ## How it showed
 
@@ -17,5 +15,8 @@ The id and the vectors were left out of the shared types.
 
 ## Fix
 
-Sharing those types too was tried, and undone. A tester found that the import then failed for a new tenant with no vectors,
-or with other ones (split_forces_neighbours_vector). Left to try: share a type only where the new rows fit it.
+A new namespace gets `uuid` ids if the existing ones have them, and each of its own is a UUID in the form that comes back. It gets their type of
+vector if its first row has one of that length. It costs one parse of each id.
+
+Sharing those types with every new namespace was tried first, and undone. A tester found that the import then failed for a new tenant with no
+vectors, or with other ones (split_forces_neighbours_vector).

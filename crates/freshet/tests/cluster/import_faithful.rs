@@ -231,7 +231,6 @@ async fn an_older_export_of_no_rows_is_imported() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug split_gives_ids_two_types")]
 async fn new_namespaces_get_the_id_and_the_vector_of_the_existing_ones() {
     let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
     let row = |to| json!({"id": "abcdef00-0000-0000-0000-00000000000a", "vector": [0.5], "to": to});
@@ -239,15 +238,14 @@ async fn new_namespaces_get_the_id_and_the_vector_of_the_existing_ones() {
     let write =
         json!({"upsert_rows": [row("a")], "schema": schema, "distance_metric": "cosine_distance"});
     Table::new("ma", 0).write(&cluster.client(0), &write).await;
-    let file = save(&folder, "m.json", json!([row("a"), row("b")]).to_string());
+    let other =
+        json!({"id": "ABCDEF00-0000-0000-0000-00000000000A", "vector": [0.5, 1.5], "to": "c"});
+    let file = save(&folder, "m.json", json!([row("a"), row("b"), other]).to_string());
     tool(&cluster, &format!("import m {file} --namespace-column to --metric cosine_distance"))
         .await
         .ok();
-    assert_eq!(
-        exported(&cluster, "mb").await.0,
-        exported(&cluster, "ma").await.0,
-        "known bug split_gives_ids_two_types"
-    );
+    assert_eq!(exported(&cluster, "mb").await.0, exported(&cluster, "ma").await.0);
+    assert_eq!(exported(&cluster, "mc").await.1, [other]);
 }
 
 #[tokio::test]

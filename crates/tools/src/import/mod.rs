@@ -142,16 +142,17 @@ async fn split(
     let values = arguments.input.values_in_csv(column)?;
     let names = Vec::from_iter(values.iter().flat_map(|it| Name::new(&format!("{prefix}{it}"))));
     let mut existing = shared_types::existing(remote, arguments.jobs, names).await;
-    let rows = open(arguments, existing.clone(), &progress::bar("reading"))?;
+    let rows =
+        open(arguments, shared_types::without_vectors(&existing), &progress::bar("reading"))?;
     let mut split = Split::new(rows, prefix, column)?;
     if values.is_empty() {
         existing = shared_types::existing(remote, arguments.jobs, split.names()).await;
         // Only now can a duration be checked against the attributes that exist.
         if arguments.input.can_be_read_again() {
-            open(arguments, existing.clone(), &ProgressBar::hidden())?;
+            open(arguments, shared_types::without_vectors(&existing), &ProgressBar::hidden())?;
         }
     }
-    split.settle_types(&existing, arguments.options.declared(Declarations::new())?.by_user)?;
+    split.settle_types(existing, arguments.options.declared(Declarations::new())?.by_user)?;
     Ok(split)
 }
 

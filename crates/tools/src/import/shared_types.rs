@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use freshet_model::Name;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use uuid::Uuid;
 
 use super::types::is_unknown;
 use crate::many::Jobs;
 use crate::remote::Remote;
 use crate::source::{Declarations, Record, is_vector_type};
 
-/// The types on which those of `names` that exist agree, except for vectors.
+/// The types on which those of `names` that exist agree.
 pub(super) async fn existing(remote: &Remote, jobs: Jobs, names: Vec<Name>) -> Declarations {
     let shared = Arc::new(Mutex::new(Declarations::new()));
     let job = |name: Name, _| {
@@ -25,8 +27,25 @@ pub(super) async fn existing(remote: &Remote, jobs: Jobs, names: Vec<Name>) -> D
     // A namespace that cannot be read has been named, and must not stop the others.
     let _ = jobs.run("reading types", names, job).await;
     let mut types = std::mem::take(&mut *shared.lock().expect("no holder panics"));
-    types.retain(|_, declaration| !declaration.is_null() && !is_vector_type(declaration));
+    types.retain(|_, declaration| !declaration.is_null());
     types
+}
+
+/// Those of `types` that hold for every namespace: each may have other vectors, or none.
+pub(super) fn without_vectors(types: &Declarations) -> Declarations {
+    types.clone().into_iter().filter(|(_, it)| !is_vector_type(it)).collect()
+}
+
+/// Whether `row` has an id that a `uuid` gives back as it is written.
+pub(super) fn has_uuid(row: &Record) -> bool {
+    let id = row.get("id").and_then(|it| serde_json::from_str::<&str>(it.get()).ok());
+    id.is_some_and(|id| Uuid::try_parse(id).is_ok_and(|it| it.to_string() == id))
+}
+
+/// Whether `declaration` is of a vector of floats with the length of `value`.
+pub(super) fn fits(value: &RawValue, declaration: &Value) -> bool {
+    let length = serde_json::from_str::<Vec<f64>>(value.get()).map_or(0, |it| it.len());
+    ["f16", "f32"].iter().any(|it| declaration["type"] == format!("[{length}]{it}"))
 }
 
 /// An attribute whose types differ becomes null.

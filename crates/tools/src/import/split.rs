@@ -18,7 +18,7 @@ use serde_json::Value;
 use super::batch::Ids;
 use super::one::Rows;
 use super::preamble::overlay;
-use super::shared_types::Seen;
+use super::shared_types::{Seen, fits, has_uuid, without_vectors};
 use crate::source::{Declarations, Record, SCHEMA_KEY, is_vector};
 
 /// What all the namespaces hold in memory together, and what one does.
@@ -27,6 +27,8 @@ const EXTENT_BYTES: usize = 1 << 20;
 
 pub(super) struct Split {
     implied: Declarations,
+    /// The types on which the namespaces that exist agree.
+    existing: Declarations,
     seen: Seen,
     has_guessed_ids: bool,
     may_cut_times: bool,
@@ -41,6 +43,7 @@ pub(super) struct Split {
 struct Part {
     extents: Vec<Range<u64>>,
     unwritten: Vec<u8>,
+    lacks_a_uuid: bool,
 }
 
 impl Split {
@@ -64,6 +67,7 @@ impl Split {
             number += 1;
             let part = parts.entry(name.with_context(|| format!("row {number}"))?).or_default();
             seen.note(&record);
+            part.lacks_a_uuid = part.lacks_a_uuid || !has_uuid(&record);
             let row = serde_json::to_vec(&record)?;
             buffered_bytes += row.len();
             part.unwritten.extend(row);
@@ -78,6 +82,7 @@ impl Split {
         parts.values_mut().try_for_each(|part| part.write(&file))?;
         Ok(Self {
             implied,
+            existing: Declarations::new(),
             seen,
             has_guessed_ids,
             may_cut_times,
@@ -87,10 +92,9 @@ impl Split {
         })
     }
 
-    /// `existing` are the types on which the namespaces that exist agree.
     pub fn settle_types(
         &mut self,
-        existing: &Declarations,
+        existing: Declarations,
         mut declared: Declarations,
     ) -> Result<()> {
         for line in &self.schema_lines {
@@ -98,14 +102,29 @@ impl Split {
                 serde_json::from_str(line[SCHEMA_KEY].get()).context("in a schema line")?;
             overlay(&mut declared, &schema)?;
         }
-        let mut shared = self.seen.declarations(existing);
+        let mut shared = self.seen.declarations(&without_vectors(&existing));
         shared.retain(|name, _| {
             !["id", VECTOR].contains(&name.as_str())
                 && !self.implied.get(name).is_some_and(is_vector)
                 && !declared.get(name).is_some_and(|it| is_vector(it) || it["type"].is_string())
         });
         self.implied.extend(shared);
+        self.existing = existing;
         Ok(())
+    }
+
+    /// A new namespace gets the others' types of id and vectors only where its own rows fit them.
+    fn implied_for(&self, first_row: Option<&Record>, has_uuids: bool) -> Declarations {
+        let shared = first_row.into_iter().flatten().filter_map(|(name, value)| {
+            let existing = self.existing.get(name)?;
+            let is_uuid = name == "id" && has_uuids && existing["type"] == "uuid";
+            (is_uuid || fits(value, existing)).then_some((name, &existing["type"]))
+        });
+        let mut implied = self.implied.clone();
+        for (name, type_name) in shared {
+            implied.entry(name).or_insert(Value::Null)["type"] = type_name.clone();
+        }
+        implied
     }
 
     pub fn names(&self) -> Vec<Name> {
@@ -118,9 +137,12 @@ impl Split {
             Ok(records) => records.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error)],
         });
+        let mut rows = rows.peekable();
+        let implied =
+            self.implied_for(rows.peek().and_then(|it| it.as_ref().ok()), !part.lacks_a_uuid);
         let records = Box::new(self.schema_lines.clone().into_iter().map(Ok).chain(rows));
         Rows {
-            implied: self.implied.clone(),
+            implied,
             records,
             ids: Ids::own(),
             has_guessed_ids: self.has_guessed_ids,
