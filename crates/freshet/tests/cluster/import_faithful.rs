@@ -265,3 +265,62 @@ async fn a_split_import_mixes_no_units_either() {
     import("seconds").await.ok();
     import("milliseconds").await.failed("unknown unit");
 }
+
+#[tokio::test]
+async fn an_index_that_pandas_stores_as_a_range_is_a_column() {
+    let cluster = Cluster::start(1, &[]).await;
+    let file = parquet("range_index");
+    tool(&cluster, &format!("import m {file}")).await.ok();
+    assert_eq!(column(&cluster, "m", "id").await, json!([4101, 4103]));
+    tool(&cluster, &format!("import n {file} --drop-column id --first-id 1")).await.ok();
+    assert_eq!(column(&cluster, "n", "id").await, json!([1, 2]));
+}
+
+#[tokio::test]
+async fn a_period_of_pandas_is_no_number_unless_it_is_declared() {
+    let cluster = Cluster::start(1, &[]).await;
+    let line = format!("import m {}", parquet("periods"));
+    tool(&cluster, &line).await.failed("period[M]");
+    tool(&cluster, &format!("{line} --drop-column month")).await.ok();
+    tool(&cluster, &format!(r#"{line} --schema {{"month":"int"}}"#)).await.ok();
+}
+
+#[tokio::test]
+async fn a_long_decimal_is_refused_unless_it_has_a_floats_own_digits() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    for (name, form) in [("m.json", r#"{"id":1,"a":N}"#), ("m.csv", "id,b\n1,[N]\n")] {
+        let line = |number| format!("import m {}", save(&folder, name, form.replace('N', number)));
+        for number in ["1.000000000000000001", "-12345678901234567.89"] {
+            tool(&cluster, &line(number)).await.failed("would round");
+        }
+        for number in ["1.000000000000000056e-01", "0.10000000000000001", "0.1000000000000000000"] {
+            tool(&cluster, &line(number)).await.ok();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_list_of_codes_with_zeros_signs_or_letters_is_not_taken_for_floats() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let line =
+        |list| format!("import m {}", save(&folder, "m.csv", format!("id,a\n1,\"{list}\"\n")));
+    for list in ["[1.5, 008.45]", "[12E3]", "[12e3]", "[+44.2]"] {
+        tool(&cluster, &line(list)).await.failed("as it is written");
+    }
+    tool(&cluster, &line("[0.05, 1.0E10, 1e21, 1.5e+07, 100.001]")).await.ok();
+}
+
+#[tokio::test]
+async fn a_blank_line_in_a_lone_column_shifts_no_numbers() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    for end in ["\n", "\r\n", "\r"] {
+        let line =
+            |text: &str| format!("import m {}", save(&folder, "m.csv", text.replace('/', end)));
+        for text in ["a/x//z/", "a//z/"] {
+            tool(&cluster, &(line(text) + " --first-id 1")).await.failed("blank line");
+        }
+        tool(&cluster, &(line("/a/x/\"\"/z//") + " --first-id 1")).await.ok();
+        assert_eq!(column(&cluster, "m", "a").await, json!(["x", null, "z"]));
+        tool(&cluster, &line("id/1//3/")).await.ok();
+    }
+}

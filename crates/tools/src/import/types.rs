@@ -12,6 +12,8 @@ use crate::source::{Declarations, Record};
 
 /// A float holds every integer that is shorter than this.
 const ROUNDED_DIGITS: usize = 16;
+/// So many digits tell all floats apart, and writers differ in which they choose.
+const FLOAT_DIGITS: usize = 17;
 
 #[derive(Default)]
 pub(super) struct Types {
@@ -25,8 +27,8 @@ pub(super) struct Types {
     fine_time: Option<(String, u64)>,
     /// The column and the row of the first number that stands for a time.
     counted_time: Option<(String, u64)>,
-    /// For each column, the first integer that a float would round, and its row.
-    long_integers: BTreeMap<String, (String, u64)>,
+    /// For each column, the first number that a float would round, and its row.
+    long_numbers: BTreeMap<String, (String, u64)>,
     /// The columns that have had only empty arrays.
     empty_arrays: BTreeSet<String>,
     /// The columns of arrays that nobody has declared, each with the type of its first element.
@@ -102,23 +104,19 @@ impl Types {
 
     fn note_numbers(&mut self, name: &str, numbers: &str, row: u64) {
         for number in numbers.split(',').map(str::trim) {
-            if number.contains(['.', 'e', 'E']) {
-                if !self.floats.contains(name) {
-                    self.floats.insert(name.into());
-                }
-            } else if number.len() >= ROUNDED_DIGITS
-                && !self.long_integers.contains_key(name)
-                && number.parse::<f64>().is_ok_and(|float| format!("{float:.0}") != number)
-            {
-                self.long_integers.insert(name.into(), (number.into(), row));
+            if number.contains(['.', 'e', 'E']) && !self.floats.contains(name) {
+                self.floats.insert(name.into());
+            }
+            if would_be_rounded(number) && !self.long_numbers.contains_key(name) {
+                self.long_numbers.insert(name.into(), (number.into(), row));
             }
         }
     }
 
     /// Fails unless the node would keep every value so far, once it has been sent them all.
     pub fn check(&self) -> Result<()> {
-        let mut long_integers = self.long_integers.iter();
-        if let Some((name, (number, row))) = long_integers.find(|it| self.floats.contains(it.0)) {
+        let mut long_numbers = self.long_numbers.iter();
+        if let Some((name, (number, row))) = long_numbers.find(|it| self.floats.contains(it.0)) {
             bail!("row {row}: `{name}` has {number}, which a column of floats would round");
         }
         if let Some((name, row)) = &self.counted_time {
@@ -138,6 +136,22 @@ impl Types {
 /// Whether the first real value has yet to settle this type.
 pub(super) fn is_unknown(type_name: &str) -> bool {
     type_name.trim_start_matches("[]") == UNKNOWN_TYPE
+}
+
+/// Whether the nearest float has other digits than `number`.
+fn would_be_rounded(number: &str) -> bool {
+    let nearest = || number.parse::<f64>().unwrap_or_default();
+    if !number.contains(['.', 'e', 'E']) {
+        return number.len() >= ROUNDED_DIGITS && format!("{:.0}", nearest()) != number;
+    }
+    let count = digits(number).count();
+    count > FLOAT_DIGITS && digits(&format!("{:.*e}", count - 1, nearest())).ne(digits(number))
+}
+
+/// The significant ones.
+fn digits(number: &str) -> impl Iterator<Item = u8> {
+    let mantissa = number.split(['e', 'E']).next().unwrap_or_default();
+    mantissa.trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit)
 }
 
 /// Whether `json`, a time or an array of them, has a fraction of a second that goes beyond three digits.

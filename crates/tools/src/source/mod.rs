@@ -143,7 +143,9 @@ impl Input {
         let vectors = self.vector_names();
         match format {
             Format::Ndjson => ndjson::survey(&paths, &dropped, self.flatten),
-            Format::Csv => csv::survey(&paths, &self.dialect, declared, &vectors, &dropped),
+            Format::Csv => {
+                csv::survey(&paths, &self.dialect, declared, &self.id_column, &vectors, &dropped)
+            }
             Format::Parquet => {
                 // Parquet may guess which column is the vector, but only if nothing else says so.
                 let may_guess = self.vector_column.is_empty() && !self.is_matrix();

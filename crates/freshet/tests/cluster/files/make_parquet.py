@@ -1,6 +1,6 @@
 """Makes the Parquet files with pyarrow, so that the import is tested on another library's output."""
 import datetime as dt, decimal, pathlib, uuid
-import pyarrow as pa, pyarrow.parquet as pq
+import pandas as pd, pyarrow as pa, pyarrow.parquet as pq
 
 moment = dt.datetime(2024, 3, 2, 10, 20, 30, 456789)
 columns = {
@@ -52,3 +52,9 @@ whole = pa.table({
 hour = lambda unit: pa.table({"id": [1], "billed": pa.array([dt.timedelta(hours=1)], pa.duration(unit))})
 for name, table in ("whole", whole), ("seconds", hour("s")), ("milliseconds", hour("ms")):
     pq.write_table(table, pathlib.Path(__file__).with_name(f"{name}.parquet"), write_statistics=False)
+
+for name, frame in {
+    "range_index": pd.DataFrame({"text": ["x", "y"]}, index=pd.RangeIndex(4101, 4105, 2, name="id")),
+    "periods": pd.DataFrame({"id": [1], "month": [pd.Period("2024-01")]}),
+}.items():
+    frame.to_parquet(pathlib.Path(__file__).with_name(f"{name}.parquet"))

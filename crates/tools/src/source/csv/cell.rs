@@ -67,12 +67,11 @@ pub(super) fn is_spelt_as_a_float(cell: &str) -> bool {
 /// DuckDB writes a list of such codes without quotes: `[1.10, 3.20]`. Floats lose their last zeros,
 /// unless they are printed with a fixed number of digits, which is mostly greater.
 pub(super) fn may_list_codes(cell: &str) -> bool {
-    let mut words = cell.split([',', '[', ']']).map(str::trim);
-    words.any(|word| {
-        word.ends_with('0')
-            && word.split_once('.').is_some_and(|(_, fraction)| fraction.len() == 2)
-            && !word.contains(['e', 'E', ' '])
-    })
+    static CODE: LazyLock<Regex> = LazyLock::new(|| {
+        let code = r"-?\d*\.\d0|(-?0\d|\+)[\d.]*|\d+(E|\de)\d+";
+        Regex::new(&format!(r"[\[,]\s*({code})\s*[,\]]")).expect("it is valid")
+    });
+    CODE.is_match(cell)
 }
 
 pub(super) fn may_mean_missing(cell: &str) -> bool {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use freshet_model::request::VECTOR;
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -39,12 +39,14 @@ pub(super) fn survey(
     paths: &[&Path],
     dialect: &Dialect,
     declared: &Declared,
+    id_column: &str,
     vectors: &[String],
     dropped: &[String],
 ) -> Result<Reader> {
     let mut columns = BTreeMap::new();
     for path in paths {
         survey_file(path, dialect, vectors, dropped, &mut columns)
+            .and_then(|()| check_blank_lines(path, dialect, id_column))
             .with_context(|| reading(path))?;
     }
     let (mut implied, mut types) = (Declarations::new(), BTreeMap::new());
@@ -78,6 +80,19 @@ fn open_checked(path: &Path, dialect: &Dialect) -> Result<Table> {
     let table = Table::open(path, dialect, &ProgressBar::hidden())?;
     table.check_quotes(path)?;
     Ok(table)
+}
+
+/// In a file of one column, a blank line may be a null. That matters unless the rows have their own ids.
+fn check_blank_lines(path: &Path, dialect: &Dialect, id_column: &str) -> Result<()> {
+    let mut table = Table::open(path, dialect, &ProgressBar::hidden())?;
+    let matters = matches!(&table.names[..], [Some(only)] if only != id_column);
+    while matters && let Some(line) = table.advance()? {
+        ensure!(
+            !table.follows_a_blank,
+            "the blank line near line {line} may be a row: write a null as \"\", or remove it"
+        );
+    }
+    Ok(())
 }
 
 /// The distinct texts of one `column`.

@@ -62,6 +62,9 @@ pub(super) struct Table {
     row: StringRecord,
     /// For each cell of the row, or at first of the header, whether it is quoted.
     quoted: Vec<bool>,
+    /// Whether the reader has passed over a blank line before the row.
+    pub follows_a_blank: bool,
+    ends_with_return: bool,
 }
 
 pub(super) struct Cell<'a> {
@@ -101,14 +104,21 @@ impl Table {
             null: dialect.null.clone(),
             reader,
             quoted: Vec::new(),
+            follows_a_blank: false,
+            ends_with_return: false,
         };
-        table.note_quotes();
+        table.note_spelling();
         Ok(table)
     }
 
-    fn note_quotes(&mut self) {
+    fn note_spelling(&mut self) {
         let (end, is_text) = (self.reader.position().byte(), self.quotes == Some(Quotes::Text));
-        let quoted = quoted_cells(self.reader.get_mut().pass(end), self.delimiter);
+        let bytes = self.reader.get_mut().pass(end);
+        // The reader ends a row between a return and its line feed.
+        let own = bytes.strip_prefix(b"\n").filter(|_| self.ends_with_return).unwrap_or(bytes);
+        self.follows_a_blank = matches!(own, [b'\r' | b'\n', ..]);
+        self.ends_with_return = bytes.ends_with(b"\r");
+        let quoted = quoted_cells(bytes, self.delimiter);
         self.quoted.clear();
         self.quoted.extend(quoted.map(|it| it && !is_text).take(self.names.len()));
     }
@@ -128,7 +138,7 @@ impl Table {
         if !self.reader.read_record(&mut self.row).map_err(explain)? {
             return Ok(None);
         }
-        self.note_quotes();
+        self.note_spelling();
         let line = self.row.position().map_or(0, csv::Position::line);
         ensure!(self.row != self.header || self.row.len() == 1, "line {line} repeats the header");
         let mut cells = self.names.iter().zip(&self.row);

@@ -5,6 +5,7 @@
 
 mod durations;
 mod pages;
+mod pandas;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
@@ -78,11 +79,21 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
     let &Options { ref declared, ref vectors, ref dropped, ref id_column, is_lossy, .. } = options;
     let file = SerializedFileReader::new(File::open(path)?)?;
     let metadata = file.metadata().file_metadata();
-    bar.set_length(metadata.num_rows().try_into()?);
+    let (note, row_count) = (pandas::Note::of(metadata), metadata.num_rows().try_into()?);
+    bar.set_length(row_count);
     let (mut names, mut columns) = (Vec::new(), Vec::new());
     let projection = project(metadata.schema(), "", options, &mut names, &mut columns)?;
+    let index = note.range_index(row_count).filter(|it| !names.contains(&it.name));
+    names.extend(index.as_ref().map(|it| it.name.clone()));
+    let index = index.filter(|it| !dropped.contains(&it.name));
+    if let Some(pandas::RangeIndex { name, .. }) = &index {
+        let field = Type::primitive_type_builder(name, Physical::INT64).build()?;
+        columns.push(Column::of(name.clone(), &field.into(), declared));
+    }
     check_columns(names.iter().map(String::as_str), dropped)?;
     let columns = columns.into_iter().collect::<Result<Vec<_>>>()?;
+    let mut undeclared = columns.iter().filter(|it| !options.by_user.contains_key(&it.name));
+    undeclared.try_for_each(|it| note.check_is_no_period(&it.name))?;
     for Column { name, wanted, .. } in columns.iter().filter(|column| column.is_cut) {
         let is_text = name == id_column || wanted.as_deref() == Some("string");
         ensure!(!is_text, "`{name}` has INT96 times, which can become only a `datetime`");
@@ -107,6 +118,9 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
     let columns = BTreeMap::from_iter(columns.into_iter().map(|it| (it.name.clone(), it)));
     let records = bar.wrap_iter(rows).zip(1u64..).map(move |(row, number)| {
         let (mut fields, mut record) = (VecDeque::from(row?.into_columns()), Record::new());
+        fields.extend(
+            index.as_ref().and_then(|it| Some((it.name.clone(), Field::Long(it.at(number - 1)?)))),
+        );
         while let Some((name, field)) = fields.pop_front() {
             if let Some(column) = columns.get(&name) {
                 let value = column.convert(&field, vectors.contains(&name), is_lossy);

@@ -1,0 +1,55 @@
+//! What pandas keeps only in its own note in the footer: evenly spaced indexes, and the units of periods.
+
+use anyhow::{Result, ensure};
+use parquet::file::metadata::FileMetaData;
+use serde::Deserialize;
+use serde_json::Value;
+
+/// Null in a file with no such note that is JSON.
+pub(super) struct Note(Value);
+
+/// An index of evenly spaced integers that has a name, but no column.
+#[derive(Deserialize)]
+pub(super) struct RangeIndex {
+    pub name: String,
+    start: i64,
+    stop: i64,
+    step: i64,
+}
+
+impl RangeIndex {
+    /// Its value in a row, counting from zero.
+    pub fn at(&self, row: u64) -> Option<i64> {
+        let value = self.start.checked_add(self.step.checked_mul(row.try_into().ok()?)?)?;
+        (self.stop.cmp(&value) == self.step.cmp(&0)).then_some(value)
+    }
+}
+
+impl Note {
+    pub fn of(metadata: &FileMetaData) -> Self {
+        let entry =
+            metadata.key_value_metadata().into_iter().flatten().find(|it| it.key == "pandas");
+        let text = entry.and_then(|it| it.value.as_deref()).unwrap_or("null");
+        Self(serde_json::from_str(text).unwrap_or_default())
+    }
+
+    /// A part of a table keeps the note of the whole. pandas then ignores the range, and so does this.
+    pub fn range_index(&self, rows: u64) -> Option<RangeIndex> {
+        let (index, last) =
+            (RangeIndex::deserialize(&self.0["index_columns"][0]).ok()?, rows.checked_sub(1)?);
+        (index.at(last).is_some() && index.at(rows).is_none()).then_some(index)
+    }
+
+    /// A period is stored as a count of its units since 1970.
+    pub fn check_is_no_period(&self, name: &str) -> Result<()> {
+        let mut columns = self.0["columns"].as_array().into_iter().flatten();
+        let column = columns.find(|it| it["field_name"] == name);
+        let kind = column.and_then(|it| it["numpy_type"].as_str()).unwrap_or_default();
+        ensure!(
+            !kind.starts_with("period["),
+            "`{name}` is pandas' {kind}: write it as times or text, or keep the bare counts by \
+             declaring it `int` with --schema"
+        );
+        Ok(())
+    }
+}
