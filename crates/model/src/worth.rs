@@ -95,8 +95,11 @@ impl Worth {
         Self::new(self.value.times(weight), self.is_long, self.lean)
     }
 
-    /// The height of `curve` here.
+    /// The height of `curve` here. That at an overflow is unknown, and counts as an overflow too.
     pub fn under(self, curve: Curve) -> Self {
+        if self.has_overflowed {
+            return Self { value: MAX_SCORE.into(), ..self };
+        }
         let height = curve.at(self.to_f64());
         if self.is_plain() || self.to_f64() < 0.0 {
             return height.into();

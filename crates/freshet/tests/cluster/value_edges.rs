@@ -29,6 +29,9 @@ async fn a_sum_or_a_score_that_overflows_is_refused() {
         (400, json!({"top_k": 2, "rank_by": tenfold})),
         (400, json!({"top_k": 2, "rank_by": ["Product", 0.01, tenfold]})),
         (400, json!({"top_k": 2, "rank_by": ["Product", 1e39, ["id", "Eq", 1]]})),
+        (200, json!({"top_k": 2, "rank_by": ["Saturate", value, {"midpoint": 1}]})),
+        (400, json!({"top_k": 2, "rank_by": ["Saturate", tenfold, {"midpoint": 1e308}]})),
+        (400, json!({"top_k": 2, "rank_by": ["Decay", tenfold, {"midpoint": 1e308}]})),
         (400, json!({"top_k": 2, "compute_attributes": {"y": tenfold}})),
     ] {
         assert_eq!(cluster.client(0).query("m", &query).await.unwrap().status, status, "{query}");

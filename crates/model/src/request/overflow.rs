@@ -14,7 +14,7 @@ impl QueryRequest {
                 refuse!("the aggregate `{}` overflows a float", excerpt(label));
             }
             if answer.rows().iter().any(|row| has_overflowed(&query.output, row)) {
-                refuse!("a score overflows a float: use lesser weights, or `Saturate`");
+                refuse!("a score overflows a float: use lesser weights");
             }
         }
         Ok(())
