@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_bucket::{Bucket, Unreachable};
+use freshet_cluster::LastPause;
 use freshet_host::{Host, Instant};
 use freshet_model::{CustomerKey, Encryption, Error, Name};
 use freshet_storage::{canary, paths};
@@ -93,6 +94,15 @@ impl CustomerKeys {
             }
         }
         due
+    }
+
+    /// Whether the store has accepted `key` since this node last stood still, and tried nothing.
+    pub(crate) fn is_accepted_since(&self, key: &CustomerKey, pause: LastPause) -> bool {
+        self.known
+            .lock()
+            .get(key)
+            .and_then(|it| it.accepted_at)
+            .is_some_and(|at| !pause.has_held(at))
     }
 
     /// Notes the namespace, and fails unless the store has lately let this node read under its key.

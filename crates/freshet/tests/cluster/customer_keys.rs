@@ -468,3 +468,20 @@ async fn a_branch_cannot_ask_to_leave_its_sources_key() {
         async || Ok(crate::access::send(&client, "POST", "/v2/namespaces/branch", &body).await);
     assert_eq!(settled(send).await.status, 400);
 }
+
+#[tokio::test]
+async fn a_node_that_wakes_answers_nothing_under_a_key_that_was_revoked_meanwhile() {
+    let cluster = start(1).await;
+    cluster.indexer(0).terminate().await;
+    let client = cluster.client(0);
+    create(&client, "secret", "key-1").await;
+    assert_eq!(status_of_query(&client, "secret").await, 200);
+    cluster.node(0).pause();
+    let all = Profile { latency: Some(Latency::between(200, 210)), ..Profile::default() };
+    let revoked_keys = vec!["key-1".into()];
+    let quirks = vec![Quirk::DeniesKeysPlainly];
+    cluster.set_faults(&Faults { all, quirks, revoked_keys, ..Faults::default() }).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(21)).await;
+    cluster.node(0).resume();
+    assert_ne!(status_of_query(&client, "secret").await, 200);
+}

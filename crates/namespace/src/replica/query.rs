@@ -154,6 +154,12 @@ impl Replica {
     ) -> Result<Live, Failure> {
         let began = self.context.host.now();
         let documents = freshness.read(self, deadline, |state| state.documents.clone()).await?;
+        let (keys, encryption) = (&self.context.keys, documents.encryption());
+        if let Some(key) = &encryption
+            && !keys.is_accepted_since(key, self.context.cluster.last_pause())
+        {
+            Box::pin(keys.check_readable(&self.name, &encryption)).await?;
+        }
         Account::note(Stage::Freshness, self.context.host.now() - began);
         Ok(documents.into_live(&self.name)?)
     }
