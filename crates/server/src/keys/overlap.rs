@@ -34,8 +34,23 @@ struct Terms {
     is_exclusive: bool,
     /// Whether the last key file gave it a key that is not revoked.
     is_present: bool,
+    /// Whether such a key may write.
+    writes: bool,
     /// See [`Claim::handovers`]. Only tenants with the most can come back, or be inherited from.
     handovers: u32,
+}
+
+impl Terms {
+    fn note(&mut self, grant: &Grant) {
+        self.is_present |= grant.is_valid();
+        self.writes |= grant.may_write();
+    }
+}
+
+/// Those since the last handover.
+fn last_holders(holders: &BTreeMap<Tenant, Terms>) -> impl Iterator<Item = (&Tenant, &Terms)> {
+    let most = most_handovers(holders);
+    holders.iter().filter(move |(_, terms)| terms.handovers == most)
 }
 
 fn most_handovers(holders: &BTreeMap<Tenant, Terms>) -> u32 {
@@ -64,17 +79,12 @@ impl Prefixes {
     fn admit(&mut self, grant: &Grant, prefix: &str) {
         let holders = self.0.entry(prefix.into()).or_default();
         let (handovers, is_new) = (most_handovers(holders), !holders.contains_key(&grant.tenant));
-        holders
-            .entry(grant.tenant)
-            .or_insert(Terms { handovers, ..Terms::default() })
-            .is_present |= grant.is_valid();
-        let overwrites = is_new
-            && grant.allow_overlap
-            && grant.is_valid()
-            && grant.access.includes(Access::Write);
+        holders.entry(grant.tenant).or_insert(Terms { handovers, ..Terms::default() }).note(grant);
         let hands_over = |(tenant, terms): (_, &Terms)| {
             let has_left = terms.handovers == handovers && !terms.is_present;
-            has_left && tenant != &grant.tenant && (grant.is_or_inherits(tenant) || overwrites)
+            has_left
+                && tenant != &grant.tenant
+                && (grant.is_or_inherits(tenant) || is_new && grant.overwrites())
         };
         if (is_new || grant.is_valid()) && holders.iter().any(hands_over) {
             for (_, terms) in
@@ -85,18 +95,35 @@ impl Prefixes {
         }
     }
 
-    /// Counts a handover of each longer prefix that `grant` inherits with its `short` one.
-    fn inherit_within(&mut self, grant: &Grant, short: &str) {
-        let later = self.0.range_mut::<str, _>((Bound::Excluded(short), Bound::Unbounded));
-        for (_, holders) in later.take_while(|(long, _)| long.starts_with(short)) {
-            let most = most_handovers(holders);
-            let hands_over = |(tenant, terms): (_, &Terms)| {
-                terms.handovers == most && tenant != &grant.tenant && grant.is_or_inherits(tenant)
+    /// Counts a handover of each longer prefix that is inherited with one of those `given`.
+    fn inherit_within(&mut self, given: &[(&Grant, &String)]) {
+        let mut heirs = Vec::new();
+        for (grant, short) in given.iter().filter(|(grant, _)| grant.is_valid()) {
+            let handovers_of = |tenant| Some(self.0.get(*short)?.get(&tenant)?.handovers);
+            let has_replaced = |tenant| {
+                handovers_of(tenant).is_some_and(|it| Some(it) < handovers_of(grant.tenant))
             };
-            if holders.iter().any(hands_over) && holders.values().all(|it| !it.is_present) {
-                holders.entry(grant.tenant).or_default().handovers = most.saturating_add(1);
+            let hands_over = |(&tenant, _): (&Tenant, _)| {
+                tenant != grant.tenant
+                    && (grant.is_or_inherits(&tenant) || grant.overwrites() && has_replaced(tenant))
+            };
+            for (long, holders) in self.within(short) {
+                if last_holders(holders).any(hands_over)
+                    && holders.values().all(|it| !it.is_present)
+                {
+                    heirs.push((long.clone(), grant.tenant, most_handovers(holders)));
+                }
             }
         }
+        for (long, heir, handovers) in heirs {
+            self.terms(&long, heir).handovers = handovers.saturating_add(1);
+        }
+    }
+
+    /// The prefixes that are longer than `short`, and start with it.
+    fn within(&self, short: &str) -> impl Iterator<Item = (&String, &BTreeMap<Tenant, Terms>)> {
+        let later = self.0.range::<str, _>((Bound::Excluded(short), Bound::Unbounded));
+        later.take_while(move |(long, _)| long.starts_with(short))
     }
 
     /// Takes in the `grants` of a key file. Only one that `is_sound` can loosen a tenant's terms.
@@ -104,20 +131,21 @@ impl Prefixes {
         let all = grants.iter().flat_map(|grant| grant.all_prefixes().map(move |it| (*grant, it)));
         let mut given =
             Vec::from_iter(all.filter(|(_, it)| !it.is_empty() && may_begin_a_name(it)));
-        self.0.values_mut().flat_map(BTreeMap::values_mut).for_each(|it| it.is_present = false);
+        self.0
+            .values_mut()
+            .flat_map(BTreeMap::values_mut)
+            .for_each(|it| (it.is_present, it.writes) = (false, false));
         for (grant, prefix) in &given {
             let Some(holders) = self.0.get_mut(*prefix) else { continue };
             let most = most_handovers(holders);
             if let Some(terms) = holders.get_mut(&grant.tenant).filter(|it| it.handovers == most) {
-                terms.is_present |= grant.is_valid();
+                terms.note(grant);
             }
         }
         given.retain(|(grant, prefix)| !self.would_inherit(grant, prefix));
         given.sort_by_key(|(grant, _)| (!grant.inherits.is_empty(), grant.is_valid()));
         given.iter().for_each(|(grant, prefix)| self.admit(grant, prefix));
-        for (grant, prefix) in given.iter().filter(|(grant, _)| grant.is_valid()) {
-            self.inherit_within(grant, prefix);
-        }
+        self.inherit_within(&given);
         for (grant, prefix) in given.iter().filter(|_| is_sound) {
             self.terms(prefix, grant.tenant).is_exclusive = false;
         }
@@ -132,11 +160,11 @@ impl Prefixes {
         let Some(last) = around.next() else { return false };
         let was_shared_with_it = last.values().all(|it| !it.is_exclusive)
             && around.any(|it| it.contains_key(&grant.tenant));
-        let most = most_handovers(last);
-        let admits = |(tenant, terms): (_, &Terms)| {
-            terms.is_present || (terms.handovers == most && grant.is_or_inherits(tenant))
-        };
-        !(grant.allow_overlap || was_shared_with_it || last.iter().any(admits))
+        // One that only reads, as a support desk may, keeps nothing open for a tenant that has left.
+        let is_in_use =
+            last.values().any(|it| it.writes) || last_holders(last).all(|(_, it)| it.is_present);
+        let is_heir = last_holders(last).any(|(tenant, _)| grant.is_or_inherits(tenant));
+        !(grant.allow_overlap || was_shared_with_it || is_in_use || is_heir)
     }
 
     /// The [exceptions](Grant::exceptions) that these make to the prefixes of `outer`. Only its own
@@ -149,12 +177,17 @@ impl Prefixes {
                 tracing::warn!(key, prefix, "a prefix was another tenant's, and takes `inherits`");
                 exceptions.insert(short.clone(), false);
             }
-            let later = self.0.range::<String, _>((Bound::Excluded(short), Bound::Unbounded));
-            for (long, holders) in later.take_while(|(long, _)| long.starts_with(short)) {
+            for (long, holders) in self.within(short) {
                 let is_own = outer.inner_prefixes.contains(long);
+                let (most, is_heir) = (
+                    most_handovers(holders),
+                    last_holders(holders).any(|(it, _)| *it == outer.tenant),
+                );
                 let closes = |(tenant, terms): (_, &Terms)| {
                     let is_rival = terms.is_present && tenant != &outer.tenant;
-                    terms.is_exclusive && (is_rival || !outer.is_or_inherits(tenant))
+                    let is_forebear = is_heir && terms.handovers < most;
+                    terms.is_exclusive
+                        && (is_rival || !is_forebear && !outer.is_or_inherits(tenant))
                 };
                 if is_own || holders.iter().any(closes) {
                     exceptions.insert(long.clone(), is_own && !self.would_inherit(outer, long));
@@ -168,7 +201,7 @@ impl Prefixes {
     pub fn claims(&self) -> [Vec<Claim>; 2] {
         let mut claims = [Vec::new(), Vec::new()];
         for (prefix, holders) in &self.0 {
-            for (&tenant, &Terms { is_exclusive, is_present, handovers }) in holders {
+            for (&tenant, &Terms { is_exclusive, is_present, handovers, .. }) in holders {
                 claims[usize::from(is_present)].push(Claim {
                     prefix: prefix.clone(),
                     tenant,
@@ -184,6 +217,14 @@ impl Prefixes {
 impl Grant {
     fn is_valid(&self) -> bool {
         self.access != Access::None && !self.has_expired(|| Timestamp::now().as_millisecond())
+    }
+
+    fn may_write(&self) -> bool {
+        self.is_valid() && self.access.includes(Access::Write)
+    }
+
+    fn overwrites(&self) -> bool {
+        self.allow_overlap && self.may_write()
     }
 
     fn is_or_inherits(&self, tenant: &Tenant) -> bool {

@@ -367,3 +367,52 @@ fn a_handover_to_a_shorter_prefix_or_by_an_overlap_counts_too() {
         assert_eq!(reach, [true, true, heir.access == Access::Read, true]);
     }
 }
+
+/// Whether the last of `grants` reaches `name`, once they are the whole key file.
+fn last_reaches(keys: &Keys, grants: &[&Grant], name: &str) -> bool {
+    let entries = grants.iter().rev().zip(0..).map(|(it, key)| it.entry_for(&format!("{key}")));
+    assert!(keys.load(&String::from_iter(entries)).is_empty());
+    grant(keys, "Bearer 0").unwrap().covers(&Name::new(name).unwrap())
+}
+
+#[test]
+fn a_reader_keeps_no_departed_tenants_prefix_open() {
+    let key = |name, access| Grant::new(name, access, prefixes(&["a."])).unwrap();
+    let (keys, support) = (Keys::new(None, None).unwrap(), key("support", Access::Read));
+    let (old, new) = (key("old", Access::Write), key("new", Access::Write));
+    assert!(last_reaches(&keys, &[&support], "a.1"));
+    assert!(last_reaches(&keys, &[&support, &old], "a.1"));
+    assert!(!last_reaches(&keys, &[&support, &new], "a.1"));
+    assert!(last_reaches(&keys, &[&support], "a.1"));
+    assert!(last_reaches(&keys, &[&support, &new.inheriting(vec!["old".into()])], "a.1"));
+}
+
+#[test]
+fn heirs_keep_an_inherited_inner_prefix_through_rotations_and_handovers() {
+    let writer = |name, prefix| Grant::new(name, Access::Write, prefixes(&[prefix])).unwrap();
+    let heir = |name, of: &str| writer(name, "a.").inheriting(vec![of.into()]);
+    let keys = Keys::new(None, None).unwrap();
+    let (one, two) = (writer("one", "a."), writer("two", "a."));
+    for grants in [
+        &[&writer("old", "a."), &writer("old", "a.b.")][..],
+        &[&heir("one", "old"), &heir("two", "old")],
+        &[&one, &two],
+        &[&two, &one],
+        &[&heir("third", "one")],
+    ] {
+        assert!(last_reaches(&keys, grants, "a.b.1"), "{}", grants[0].name);
+    }
+    assert!(!last_reaches(&keys, &[&writer("old", "a.")], "a.b.1"));
+    assert!(!last_reaches(&keys, &[&writer("stranger", "a")], "a.b.1"));
+}
+
+#[test]
+fn a_handover_by_an_overlap_takes_the_old_tenants_inner_prefixes_too() {
+    let writer = |name, prefix| Grant::new(name, Access::Write, prefixes(&[prefix])).unwrap();
+    let (keys, inner, labs) =
+        (Keys::new(None, None).unwrap(), writer("old", "a.b."), writer("labs", "a.c."));
+    assert!(last_reaches(&keys, &[&labs, &writer("old", "a."), &inner], "a.b.1"));
+    assert!(last_reaches(&keys, &[&writer("heir", "a.").allowing_overlap(true)], "a.b.1"));
+    assert!(!last_reaches(&keys, &[&inner], "a.b.1"));
+    assert!(last_reaches(&keys, &[&labs], "a.c.1"));
+}

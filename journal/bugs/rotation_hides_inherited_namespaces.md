@@ -1,0 +1,18 @@
+# A handover of a prefix did not hold for the old tenant's longer prefixes
+
+- **Status:** fixed
+- **Harm:** wrong answer
+- **Found by:** an independent tester of tenants and keys
+- **Test:** `heirs_keep_an_inherited_inner_prefix_through_rotations_and_handovers` and `a_handover_by_an_overlap_takes_the_old_tenants_inner_prefixes_too` in `crates/server/src/keys/tests.rs`
+
+## How it showed
+
+acme had `acme.`, and a narrower key to `acme.m1.`. Once its heir's key was rotated, listings and queries by prefix left out `acme.m1.docs`, with a 200. After a handover by `--allow-overlap`, acme could come back through the longer prefix (old_name_returns_by_inner_prefix).
+
+## Cause
+
+The handover of a longer prefix was counted only for `inherits`, and for the first heir. It was not consulted when a key's exceptions were worked out.
+
+## Fix
+
+It is counted for every heir and both ways of handing over, and an earlier holder closes nothing to a later one. It costs nothing.
