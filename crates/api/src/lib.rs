@@ -36,7 +36,9 @@ pub use fusion::Fusion;
 pub use list::{Include, ListRequest, parse_include, parse_list, render_list, render_overviews};
 pub use metadata::parse_metadata_update;
 pub use openapi::openapi;
-pub use purge::{parse_purge_settings, render_backups, render_prefixes, render_purge};
+pub use purge::{
+    PrefixHolder, parse_purge_settings, render_backups, render_prefixes, render_purge,
+};
 pub use query::{ReplyOptions, check_length, parse_query, parse_recall};
 pub use reply::{
     QueryReply, Returned, RowId, Timing, describe_recall, render_branch, render_delete,

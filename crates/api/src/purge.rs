@@ -40,10 +40,20 @@ pub fn render_backups(locations: &[String]) -> Vec<u8> {
     json!({"locations": locations}).to_string().into_bytes()
 }
 
-/// The reply that gives each prefix with a number for its tenant, so that erasing one tenant spares another.
-pub fn render_prefixes(claims: impl Iterator<Item = (String, u64)>) -> Vec<u8> {
-    let claims = claims.map(|(prefix, tenant)| json!({"prefix": prefix, "tenant": tenant}));
-    json!({"prefixes": Vec::from_iter(claims)}).to_string().into_bytes()
+/// A tenant that has had a prefix since that was last handed over.
+#[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct PrefixHolder {
+    /// That prefix.
+    pub prefix: String,
+    /// A number for the tenant.
+    pub tenant: u64,
+    /// Whether a tenant with a shorter prefix may reach its names.
+    pub allows_overlap: bool,
+}
+
+/// The reply by which erasing one tenant spares another.
+pub fn render_prefixes(holders: &[PrefixHolder]) -> Vec<u8> {
+    json!({"prefixes": holders}).to_string().into_bytes()
 }
 
 pub(crate) fn time_or_null(time: Option<i64>) -> serde_json::Value {

@@ -24,6 +24,8 @@ pub struct Erased {
     pub erased: BTreeSet<Name>,
     /// The legal holds that were left alone.
     pub spared: BTreeSet<Name>,
+    /// The other namespaces that some backup still has, but for legal holds that were to stay.
+    pub left: Vec<Name>,
     /// The size of what was deleted.
     pub bytes: u64,
     /// Whether the store keeps old versions of what was deleted.
@@ -65,7 +67,14 @@ pub async fn erase(
         let Pruned { bytes, .. } = prune(&lock, &history, inventory, i64::MIN, &erased).await?;
         lock.confirm().await?;
         let keeps_versions = archive.bucket.keeps_versions().await.map_err(unavailable)?;
-        Ok(Erased { erased, spared, bytes, keeps_versions })
+        let left = history.namespaces.into_iter().filter(|(_, it)| holds_too || !it.is_held);
+        Ok(Erased {
+            erased,
+            spared,
+            left: left.map(|(name, _)| name).collect(),
+            bytes,
+            keeps_versions,
+        })
     };
     locked(archive, Arc::new(Pacer::new(archive.host.clone())), work).await
 }

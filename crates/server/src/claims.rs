@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_api::PrefixHolder;
 use freshet_bucket::Bucket;
 use freshet_host::Host;
 use freshet_model::Error;
@@ -76,8 +77,8 @@ impl SavedClaims {
         Ok(if is_news { 2 * READ_INTERVAL } else { Duration::ZERO })
     }
 
-    /// Each prefix that some tenant has had to itself, with a number for each tenant that has it since its last handover.
-    pub async fn exclusive(bucket: &Bucket) -> Result<Vec<(String, u64)>, Error> {
+    /// The last holders of every prefix, in its order.
+    pub async fn holders(bucket: &Bucket) -> Result<Vec<PrefixHolder>, Error> {
         Ok(last_holders(&Vec::from_iter(read(bucket).await?)))
     }
 
@@ -107,14 +108,16 @@ impl SavedClaims {
 }
 
 /// The `claims` are in order.
-fn last_holders(claims: &[Claim]) -> Vec<(String, u64)> {
+fn last_holders(claims: &[Claim]) -> Vec<PrefixHolder> {
     let mut holders = Vec::new();
     for alike in claims.chunk_by(|one, next| one.prefix == next.prefix) {
         let most = alike.iter().map(|it| it.handovers).max();
-        if alike.iter().any(|it| it.is_exclusive) {
-            let last = alike.iter().filter(|it| Some(it.handovers) == most);
-            holders.extend(last.map(|it| (it.prefix.clone(), it.tenant.0)));
-        }
+        let last = alike.iter().filter(|it| Some(it.handovers) == most);
+        holders.extend(last.map(|it| PrefixHolder {
+            prefix: it.prefix.clone(),
+            tenant: it.tenant.0,
+            allows_overlap: alike.iter().all(|it| !it.is_exclusive),
+        }));
     }
     holders
 }
@@ -149,6 +152,8 @@ mod tests {
         let keys =
             ["a.-0000000000000001", "a.-0000000000000002.1.shared", "b.-0000000000000003.shared"];
         let claims = keys.map(|key| Claim::parse(&format!("{PREFIXES}{key}")).unwrap());
-        assert_eq!(last_holders(&claims), [("a.".into(), 2)]);
+        let holders =
+            last_holders(&claims).into_iter().map(|it| (it.prefix, it.tenant, it.allows_overlap));
+        assert_eq!(Vec::from_iter(holders), [("a.".into(), 2, false), ("b.".into(), 3, true)]);
     }
 }

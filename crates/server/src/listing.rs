@@ -57,8 +57,8 @@ pub(crate) async fn answer(
 /// Says which tenants have had which prefixes to themselves.
 pub(crate) async fn claims(namespaces: &Namespaces) -> Result<Reply, Error> {
     let context = namespaces.context();
-    let claims = context.cluster.unless_outage(SavedClaims::exclusive(&context.bucket)).await??;
-    Ok(Reply::ok(api::render_prefixes(claims.into_iter())))
+    let claims = context.cluster.unless_outage(SavedClaims::holders(&context.bucket)).await??;
+    Ok(Reply::ok(api::render_prefixes(&claims)))
 }
 
 /// Says where the cluster has been backed up to.

@@ -103,9 +103,11 @@ pub fn run(Arguments { prefix, dry_run, wait, jobs, connection }: Arguments) -> 
         let job = |name, _| erase(remote.clone(), name, wait);
         let erased = jobs.run("erasing", doomed, job).await;
         report_spared(&remote, scope).await.and(erased)?;
-        match &unerased(&survey(&remote, &prefix).await?, scope)[..] {
-            [] => Ok(()),
-            [name, ..] => {
+        let mut left = survey(&remote, &prefix).await?;
+        left.retain(|it| !it.read_only && it.dates.purged_at.is_none());
+        match left.iter().find(|it| it.is_doomed(scope)) {
+            None => scope.check_none_is_doubtful(left.iter().map(|it| &it.id)),
+            Some(Entry { id: name, .. }) => {
                 bail!("{name} was created meanwhile: stop its writers, and run this again")
             }
         }
@@ -114,11 +116,6 @@ pub fn run(Arguments { prefix, dry_run, wait, jobs, connection }: Arguments) -> 
 
 async fn survey(remote: &Remote, prefix: &str) -> Result<Vec<Entry>> {
     remote.entries(prefix, "include=deleted").await.context("listing, which takes an admin key")
-}
-
-fn unerased(entries: &[Entry], scope: &Scope) -> Vec<Name> {
-    let left = entries.iter().filter(|it| it.is_doomed(scope) && it.dates.purged_at.is_none());
-    left.map(|it| it.id.clone()).collect()
 }
 
 /// Asks first, if somebody is there to answer.

@@ -1,6 +1,9 @@
 //! The names that a prefix stands for. If it is a tenant's, those leave out the other tenants within it.
 
-use anyhow::{Context, Result};
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail};
+use freshet_api::PrefixHolder;
 use freshet_model::Name;
 use serde::Deserialize;
 
@@ -11,17 +14,13 @@ pub struct Scope {
     pub(crate) prefix: String,
     /// The prefixes of other tenants within it.
     pub others: Vec<String>,
+    /// The prefixes among or within those, under which its own tenant may have names too.
+    doubtful: Vec<String>,
 }
 
 #[derive(Default, Deserialize)]
 struct Claims {
-    prefixes: Vec<Claim>,
-}
-
-#[derive(Deserialize)]
-struct Claim {
-    prefix: String,
-    tenant: u64,
+    prefixes: Vec<PrefixHolder>,
 }
 
 impl Scope {
@@ -33,25 +32,44 @@ impl Scope {
             let body = accepted(reply).context("asking for the tenants' prefixes")?;
             serde_json::from_slice(&body).context(NOT_A_NODE)?
         };
-        Ok(Self::new(
-            prefix,
-            &Vec::from_iter(prefixes.into_iter().map(|it| (it.prefix, it.tenant))),
-        ))
+        Ok(Self::new(prefix, &prefixes))
     }
 
-    /// That of `prefix`, given each prefix that a tenant has had to itself.
-    pub fn new(prefix: String, claims: &[(String, u64)]) -> Self {
-        let tenants =
-            |of: &String| Vec::from_iter(claims.iter().filter(|it| it.0 == *of).map(|it| it.1));
-        let own = tenants(&prefix);
-        let is_others = |inner: &String| {
-            !own.is_empty()
-                && inner.starts_with(&prefix)
-                && !tenants(inner).iter().all(|it| own.contains(it))
-        };
-        let mut others = Vec::from_iter(claims.iter().map(|it| it.0.clone()).filter(is_others));
-        others.dedup();
-        Self { prefix, others }
+    /// That of `prefix`. A longer one is part of it only if just the same tenants hold both.
+    pub fn new(prefix: String, holders: &[PrefixHolder]) -> Self {
+        let mut within = BTreeMap::<&String, (BTreeSet<u64>, bool)>::new();
+        for holder in holders.iter().filter(|it| it.prefix.starts_with(&prefix)) {
+            let (tenants, allows_overlap) = within.entry(&holder.prefix).or_default();
+            tenants.insert(holder.tenant);
+            *allows_overlap |= holder.allows_overlap;
+        }
+        let (mut others, mut doubtful) = (Vec::new(), Vec::new());
+        if let Some((own, _)) = within.remove(&prefix) {
+            for (inner, (tenants, allows_overlap)) in within {
+                others.extend((tenants != own).then(|| inner.clone()));
+                let is_spared = others.iter().rev().any(|it| inner.starts_with(it));
+                if is_spared && (allows_overlap || !tenants.is_disjoint(&own)) {
+                    doubtful.push(inner.clone());
+                }
+            }
+        }
+        Self { prefix, others, doubtful }
+    }
+
+    /// Fails if one of the names that are `left` after an erasure may be the erased tenant's.
+    pub fn check_none_is_doubtful<'a>(
+        &self,
+        left: impl IntoIterator<Item = &'a Name>,
+    ) -> Result<()> {
+        for name in left {
+            if let Some(inner) = self.doubtful.iter().rfind(|it| name.as_str().starts_with(*it)) {
+                bail!(
+                    "{name} was spared, since it may belong to this tenant or to another: to erase \
+                     it too, give --prefix {inner}"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// The prefix of another tenant within it that has `name`, if any.
@@ -67,7 +85,16 @@ mod tests {
     #[test]
     fn an_inner_prefix_is_spared_though_the_outer_tenant_has_had_it_too() {
         let claims = [("a-", 1), ("a-b-", 1), ("a-b-", 2), ("a-c-", 1)]
-            .map(|(it, tenant)| (it.into(), tenant));
+            .map(|(it, tenant)| PrefixHolder { prefix: it.into(), tenant, allows_overlap: false });
         assert_eq!(Scope::new("a-".into(), &claims).others, ["a-b-"]);
+    }
+
+    #[test]
+    fn an_inner_prefix_is_in_doubt_if_one_of_its_tenants_has_had_the_outer_one() {
+        let claims = [("a-", 1), ("a-", 2), ("a-b-", 2), ("a-c-", 3), ("a-c-d-", 1), ("a-c-d-", 2)]
+            .map(|(it, tenant)| PrefixHolder { prefix: it.into(), tenant, allows_overlap: false });
+        let scope = Scope::new("a-".into(), &claims);
+        assert_eq!(scope.others, ["a-b-", "a-c-"]);
+        assert_eq!(scope.doubtful, ["a-b-", "a-c-d-"]);
     }
 }

@@ -99,16 +99,15 @@ async fn erase(location: &str, selection: &Selection, holds_too: bool) -> Result
     let is_all = selection.names.is_empty() && selection.prefix.is_none();
     ensure!(!is_all, "name the namespaces to erase, or give --prefix");
     let (archive, mut selection) = (open_archive(location)?, selection.clone());
-    if let Some(prefix) = selection.prefix.clone() {
-        let claims = freshet_server::SavedClaims::exclusive(&archive.bucket).await;
-        let claims = claims.with_context(|| format!("reading {location}"))?;
-        selection.excepted = freshet_tools::Scope::new(prefix, &claims).others;
-    }
+    let holders = freshet_server::SavedClaims::holders(&archive.bucket).await;
+    let holders = holders.with_context(|| format!("reading {location}"))?;
+    let scope = freshet_tools::Scope::new(selection.prefix.clone().unwrap_or_default(), &holders);
+    selection.excepted.clone_from(&scope.others);
     for other in &selection.excepted {
         writeln!(stdout(), "{other}*: SPARED, since it is another tenant's")?;
     }
     let erasing = freshet_backup::erase(&archive, &selection, holds_too).await;
-    let Erased { erased, spared, bytes, keeps_versions } =
+    let Erased { erased, spared, left, bytes, keeps_versions } =
         erasing.with_context(|| format!("cannot erase from {location}"))?;
     for name in &erased {
         writeln!(stdout(), "{name}: erased")?;
@@ -119,6 +118,7 @@ async fn erase(location: &str, selection: &Selection, holds_too: bool) -> Result
     let (count, size) = (erased.len(), HumanBytes(bytes));
     writeln!(stdout(), "Erased {count} namespaces from every backup, which freed {size}.")?;
     ensure!(!keeps_versions, "the store keeps old versions of what was deleted: remove those too");
+    scope.check_none_is_doubtful(&left)?;
     check_matched(&selection, erased.iter().chain(&spared))
 }
 

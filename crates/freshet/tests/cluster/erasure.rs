@@ -185,3 +185,26 @@ async fn erasing_a_tenant_spares_another_whose_prefix_lies_within_its_own() {
     let ran = tool(cluster, &format!("backups erase --in {archive} --prefix acme-")).await.ok();
     assert!(ran.stdout.contains("acme-1: erased\nErased 1 "), "{ran:?}");
 }
+
+#[tokio::test]
+async fn an_erasure_spares_what_two_tenants_share_and_fails_until_that_is_erased_too() {
+    let tenants = Tenants::start().await;
+    tenants.mint("acme --access write --prefix acme-").await;
+    tenants.mint("labs --access write --prefix acme-labs- --allow-overlap").await;
+    let (cluster, folder) = (&tenants.cluster, Folder::new());
+    let claims = async || format!("{:?}", cluster.objects("prefixes/").await.unwrap());
+    until_true("it is noted", async || claims().await.matches("/acme-").count() == 2).await;
+    tenants.create(&["acme-1", "acme-labs-1"]).await;
+    let archive = folder.0.path().display();
+    tool(cluster, &format!("backup --to {archive}")).await.ok();
+    for erase in [&format!("backups erase --in {archive}"), "erase"] {
+        tool(cluster, &format!("{erase} --prefix acme-")).await.failed("--prefix acme-labs-");
+        assert_eq!(
+            cluster.client(0).query("acme-labs-1", &json!({"top_k": 1})).await.unwrap().status,
+            200
+        );
+        let ran = tool(cluster, &format!("{erase} --prefix acme-labs-")).await.ok();
+        assert!(ran.stdout.contains("acme-labs-1"), "{ran:?}");
+    }
+    tool(cluster, "erase --prefix acme-").await.ok();
+}
