@@ -85,6 +85,11 @@ impl<'a> Binder<'a> {
         self.purpose == Purpose::Query && !self.is_negated.get()
     }
 
+    /// Whether the rows that a test misses are the ones that get changed.
+    pub fn is_negated_in_a_write(&self) -> bool {
+        self.purpose == Purpose::Write && self.is_negated.get()
+    }
+
     /// Counts a pattern that is about to be compiled, which costs far more than its length suggests.
     pub fn count_pattern(&self) -> Result<(), Error> {
         self.patterns.update(|count| count + 1);

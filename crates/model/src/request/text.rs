@@ -203,6 +203,7 @@ impl<'a> TextField<'a> {
     fn analyse_prefix(&self, word: &Literal) -> Result<QueryText, Error> {
         let prefix = self.analyse(word, true)?;
         self.check_length(word, &prefix)?;
+        self.check_prefix(word)?;
         if prefix.token_count() > 0 && !prefix.is_one_word() {
             refuse!("a `prefix` must be one word, not {word}");
         }
@@ -229,7 +230,21 @@ impl<'a> TextField<'a> {
         if let Some(word) = analysed.first_dropped() {
             refuse!("a write cannot be filtered by `{name}`: {text} has the stop word '{word}'");
         }
+        if last_as_prefix {
+            self.check_prefix(text)?;
+        }
         Ok(analysed)
+    }
+
+    /// No prefix finds a stop word, so its negation would take rows that were meant to stay.
+    fn check_prefix(&self, text: &Literal) -> Result<(), Error> {
+        if self.binder.is_negated_in_a_write() && self.analysis.drops_stop_words() {
+            refuse!(
+                "a write cannot leave rows out by `{}`: the prefix in {text} may begin a stop word",
+                self.name
+            );
+        }
+        Ok(())
     }
 
     fn check_length(&self, text: &Literal, analysed: &QueryText) -> Result<(), Error> {

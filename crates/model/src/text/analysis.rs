@@ -120,6 +120,10 @@ impl Analysis {
         Self { stop_words: None, ..self.with_any_length() }
     }
 
+    pub(crate) fn drops_stop_words(&self) -> bool {
+        self.stop_words.is_some()
+    }
+
     /// The analysis of an unfinished word, which is only lowered and folded.
     pub(super) fn for_prefix(self) -> Self {
         Self { stemming: None, ..self.with_every_word() }
