@@ -608,6 +608,9 @@ impl Namespaces {
             Message::Lend { name, may_claim, segments, loan } => {
                 return Ok(Box::pin(copy::lend(registry, &name, may_claim, segments, loan)).await);
             }
+            Message::ForgetCopy { name, may_claim, copy } => {
+                return Ok(Box::pin(copy::forget(registry, &name, may_claim, copy)).await);
+            }
             Message::Release(name) => {
                 return Box::pin(release_request::answer(registry, &name)).await;
             }

@@ -66,6 +66,8 @@ pub(crate) enum Message {
     StandBy(Vec<StandbyCopy>),
     /// Release this deleted namespace, so that it can be restored from a backup.
     Release(Name),
+    /// Keep nothing for this copy, which has been refused. It needs `format-7`.
+    ForgetCopy { name: Name, may_claim: bool, copy: CopyId },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -155,6 +157,7 @@ pub(crate) async fn ask(
         // Only the owner can answer these. For the others, another node or the bucket will do.
         Message::Describe { .. }
         | Message::Lend { .. }
+        | Message::ForgetCopy { .. }
         | Message::StillCopying(..)
         | Message::Visit(..) => context.cluster.way_to(node),
         _ => node.into(),

@@ -423,7 +423,10 @@ fn a_write_cannot_be_filtered_by_a_text_that_loses_a_stop_word() {
         let bind = |test: &str| namespace.bind(write.replace("TEST", test));
         assert_refusals(table, bind);
         // Under `Not`, these would take the rows that have the stop word itself.
-        for prefix in [r#""ContainsAllTokens", "found no", {"last_as_prefix": true}"#, r#""ContainsNear", ["last", {"prefix": "wil"}], {"within": 2}"#] {
+        for prefix in [
+            r#""ContainsAllTokens", "found no", {"last_as_prefix": true}"#,
+            r#""ContainsNear", ["last", {"prefix": "wil"}], {"within": 2}"#,
+        ] {
             assert_eq!(bind(prefix).is_err(), write.contains("Not"), "{write} {prefix}");
         }
     }

@@ -387,15 +387,26 @@ impl Owner {
     /// Identifies a copy into this namespace. `None` if that has documents or is read-only, so that it
     /// will be refused.
     pub async fn copy_id(&self, identity: Identity) -> Option<CopyId> {
-        let Tenure { context, name, head, .. } = &*self.tenure;
-        let generation = renewals::copy_generation(context, &head.lock().await.head);
+        let id = self.any_copy_id(identity).await;
         let if_empty = |state: &State| {
             state.properties.check_writable().ok()?;
             let live = state.documents.existing().ok()?;
             live.is_none_or(|live| live.snapshot.size().rows == 0).then_some(())
         };
         self.replica().read(if_empty).ok()??;
-        Some(CopyId { destination: name.clone(), generation, key: identity.stored_key() })
+        Some(id)
+    }
+
+    /// The same, though it be refused.
+    pub async fn any_copy_id(&self, identity: Identity) -> CopyId {
+        let Tenure { context, name, head, .. } = &*self.tenure;
+        let generation = renewals::copy_generation(context, &head.lock().await.head);
+        CopyId { destination: name.clone(), generation, key: identity.stored_key() }
+    }
+
+    /// Stops keeping anything for a copy of this namespace.
+    pub async fn forget_copy(&self, copy: CopyId) -> Result<(), Error> {
+        self.outgoing_copies.forget(copy).await
     }
 
     /// Makes `staged` hold the described snapshot of the source. Its tail is folded by an indexer, or by

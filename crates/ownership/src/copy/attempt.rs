@@ -20,7 +20,7 @@ use freshet_storage::receipts::{Refusal, RequestHash};
 use freshet_storage::retention::copies::{CopyId, FinishedCopy};
 use tokio::sync::oneshot;
 
-use super::source::{DESCRIBE_LIMIT, ask_owner, borrow, renew};
+use super::source::{DESCRIBE_LIMIT, ask_owner, borrow, call_off, renew};
 use crate::registry::Registry;
 use crate::registry::incoming_copy::{HeldSnapshot, Progress, Turn};
 use crate::registry::intent::{Creation, Intent};
@@ -118,7 +118,7 @@ impl<'a> Attempt<'a> {
             Ok(Staging::Complete(turn)) => Ok(turn),
             Ok(Staging::Begun(staged)) => {
                 let staged = host.until(deadline, staged).await.map_err(is_running)?;
-                staged.map_err(|_| no_longer_owner())?.map_err(Failure::from)
+                self.or_call_off(staged.map_err(|_| no_longer_owner())?).await
             }
             Err(failure) => Err(failure),
         };
@@ -187,7 +187,7 @@ impl<'a> Attempt<'a> {
         let look = |state: &State| (state.documents.clone(), state.properties.clone());
         let deadline = self.renewed_call().deadline;
         let (documents, properties) = owner.tenure().read(owner.replica(), deadline, look).await?;
-        self.check_destination(&documents, &properties)?;
+        self.or_call_off(self.check_destination(&documents, &properties)).await?;
         if let Some(snapshot) = &new {
             turn.life = snapshot.source.life().zip(snapshot.copy.clone());
             (turn.taken_for, turn.unstaged) = (Some(self.signature()), new);
@@ -287,6 +287,20 @@ impl<'a> Attempt<'a> {
                 ))
         ) {
             *turn = Progress::default();
+        }
+        self.or_call_off(result).await
+    }
+
+    /// Before a final refusal, has the source forget a copy that has no key. It would take the next for its resend.
+    async fn or_call_off<T>(&self, result: Result<T, impl Into<Failure>>) -> Result<T, Failure> {
+        let result = result.map_err(Into::into);
+        if matches!(&result, Err(Failure::Error(error)) if Refusal::of(error).is_some())
+            && self.identity.stored_key().is_none()
+            && self.request.kind != CopyKind::Undelete
+            && self.registry.context.cluster.view().roster.is_on(FORMAT_7)
+        {
+            let copy = self.owned.owner.any_copy_id(self.identity).await;
+            call_off(self.registry, &self.request.source, copy).await?;
         }
         result
     }

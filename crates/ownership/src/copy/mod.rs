@@ -22,4 +22,4 @@ mod source;
 pub(crate) use self::attempt::copy;
 pub use self::background::Background;
 pub(crate) use self::background::in_background;
-pub(crate) use self::source::{describe, lend, renew_here};
+pub(crate) use self::source::{describe, forget, lend, renew_here};

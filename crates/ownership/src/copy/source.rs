@@ -64,6 +64,39 @@ pub(crate) async fn lend(
     lent.await.unwrap_or_else(reply_with)
 }
 
+/// Answers [`Message::ForgetCopy`].
+pub(crate) async fn forget(
+    registry: &Arc<Registry>,
+    name: &Name,
+    may_claim: bool,
+    copy: CopyId,
+) -> Reply {
+    let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
+    let forgotten = async {
+        let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
+        owned.for_request().forget_copy(copy).await?;
+        Ok(Reply::Done)
+    };
+    forgotten.await.unwrap_or_else(reply_with)
+}
+
+/// Has the source's owner end its record of a `copy`.
+pub(super) async fn call_off(
+    registry: &Arc<Registry>,
+    source: &Name,
+    copy: CopyId,
+) -> Result<(), Error> {
+    let message =
+        |may_claim| Message::ForgetCopy { name: source.clone(), may_claim, copy: copy.clone() };
+    let here = |may_claim| forget(registry, source, may_claim, copy.clone());
+    let asked = peer::ask_owner(&registry.context, source, None, message, here);
+    let asked = registry.context.host.timeout(DESCRIBE_LIMIT, asked).await;
+    match asked.map_err(|_| unavailable("the source is not open"))??.1 {
+        Reply::Failed(reason) => Err(unavailable(reason)),
+        _ => Ok(()),
+    }
+}
+
 fn reply_with(failure: Failure) -> Reply {
     match failure {
         Failure::Error(Error::Invalid(reason)) => Reply::Refused(reason),

@@ -416,3 +416,36 @@ fn a_copy_that_is_still_running_outlasts_its_deleted_sources_spare() {
         });
     }
 }
+
+#[test]
+fn a_copy_that_its_destination_has_refused_leaves_no_deleted_source_for_the_next() {
+    for is_refused_at_swap in [false, true] {
+        tell(adjust, async |client| {
+            create(client).await;
+            client.await_index(NAME).await;
+            let (name, node) = choose_destination(client);
+            let stall = client.fleet.world.hold_segments(node);
+            let attempt =
+                async |patience| client.attempt(node, &name, &copy(), None, patience).await;
+            let call = async {
+                if !is_refused_at_swap {
+                    assert_eq!(attempt(ms(3_000)).await, Attempt::Unknown);
+                }
+                attempt(CALM_PATIENCE).await
+            };
+            let stray = async {
+                sleep(ms(4_000)).await;
+                client.insist(KEY + 1, &name, &upsert(client, [1], 0)).await;
+                drop(stall);
+            };
+            assert_eq!(tokio::join!(call, stray).0, Attempt::Answered(Answer::Occupied));
+            client.insist(KEY + 2, &name, &Operation::Delete).await;
+            client.perform(NAME, Operation::Delete).await;
+            let hold = serde_json::json!({"branch_from_namespace": NAME, "read_only": true});
+            assert_eq!(
+                client.status_of(node, "POST", format!("/v2/namespaces/{name}"), hold).await,
+                404
+            );
+        });
+    }
+}

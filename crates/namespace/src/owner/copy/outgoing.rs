@@ -128,8 +128,8 @@ impl OutgoingCopies {
         segments: Vec<ObjectId>,
         loan: Loan,
     ) -> Result<bool, Error> {
-        let (this, (done, finished)) = (self.clone(), oneshot::channel());
-        let record = async move {
+        let this = self.clone();
+        self.acknowledged(async move {
             let mut saved = this.tenure.head.lock().await;
             let Some(point) = point_for_loan(&saved.head, &segments, loan)? else {
                 return Ok(false);
@@ -139,12 +139,34 @@ impl OutgoingCopies {
             this.save(&mut saved, head).await?;
             // An older head would forget the loan, so the floor must rule that out.
             this.tenure.floor.note_head(&saved.head, None);
-            Ok::<_, Error>(true)
-        };
-        self.tenure.context.host.detach(async move { _ = done.send(record.await) });
-        let is_lent = finished.await.map_err(|_| head_is_busy())??;
+            Ok(true)
+        })
+        .await
+    }
+
+    /// See [`Owner::forget_copy`](crate::Owner::forget_copy).
+    pub async fn forget(self: &Arc<Self>, copy: CopyId) -> Result<(), Error> {
+        let this = self.clone();
+        self.acknowledged(async move {
+            let mut saved = this.tenure.head.lock().await;
+            let mut head = this.tenure.revise(&saved);
+            head.copies.retain(|it| it.id != copy);
+            note_reader(&mut head, &copy, None);
+            this.save(&mut saved, head).await
+        })
+        .await
+    }
+
+    /// Makes a `change` in its own task, so that a caller which goes away cannot leave a swap unsettled.
+    async fn acknowledged<T: Send + 'static>(
+        &self,
+        change: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (done, finished) = oneshot::channel();
+        self.tenure.context.host.detach(async move { _ = done.send(change.await) });
+        let outcome = finished.await.map_err(|_| head_is_busy())??;
         self.tenure.fence.before_acknowledging(Saved::Change).await?;
-        Ok(is_lent)
+        Ok(outcome)
     }
 
     /// Locks the head once it has room for the copy, or that needs none, or time is running out.
@@ -188,14 +210,7 @@ impl OutgoingCopies {
             head.copies.begin(copy.clone(), now);
             self.ledger.lock().waiting.iter().for_each(|it| head.copies.begin(it.clone(), now));
         }
-        head.restore_points.edit(|it| {
-            if Some(it.id) == point {
-                it.readers.insert(copy.clone());
-            } else {
-                it.readers.remove(copy);
-                it.fallback_for.remove(copy);
-            }
-        });
+        note_reader(&mut head, copy, point);
         self.save(saved, head).await
     }
 
@@ -275,6 +290,18 @@ impl OutgoingCopies {
         let judged = stream::iter(copies).map(if_ended).buffer_unordered(CONCURRENT_READS);
         judged.filter_map(std::future::ready).collect().await
     }
+}
+
+/// Has `copy` keep that restore `point`, and no other.
+fn note_reader(head: &mut Head, copy: &CopyId, point: Option<u64>) {
+    head.restore_points.edit(|it| {
+        if Some(it.id) == point {
+            it.readers.insert(copy.clone());
+        } else {
+            it.readers.remove(copy);
+            it.fallback_for.remove(copy);
+        }
+    });
 }
 
 fn needs_review(head: &Head) -> bool {

@@ -1,0 +1,20 @@
+# After a refused copy, another one got the rows of a deleted source
+
+- **Status:** fixed
+- **Harm:** wrong answer
+- **Found by:** an independent tester who checked records against the promises
+- **Test:** `a_copy_that_its_destination_has_refused_leaves_no_deleted_source_for_the_next` in `testing/simulation/tests/scenarios/copy_sources.rs`
+
+## How it showed
+
+A copy with no key got a 400, since a row had reached its destination. Both namespaces were deleted. A legal hold between the same names then got a 200, and the deleted rows. `f7ab0146` did not do that.
+
+## Cause
+
+Since [an earlier fix](source_forgets_running_copy.md), only a finished copy or silence ended the source's record. So the deletion left a restore point for the refused copy, and the next request was taken for its resend.
+
+## Fix
+
+Before a destination refuses such a copy for good, it has the source forget it. That costs the refusal one call and one swap of the source's head. It gets a 503 if that fails.
+
+To end all copies into that destination was considered. It would bring the earlier bug back for those that still run.
