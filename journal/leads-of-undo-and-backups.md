@@ -36,17 +36,19 @@ The next block's length and checksum happened to pass for two more cells, of whi
 | `--at` takes an older backup | [Fixed](bugs/at_falls_back_to_spared_backup.md). |
 | `--to s3:/bucket` makes a folder | [Fixed](bugs/mistyped_url_is_a_folder.md). |
 | A clock that is ahead misleads `--at` and `--keep` | [Fixed](bugs/wrong_clock_misdates_backup.md). |
-| `--keep` removes what a restore reads; a late PUT or rename undoes an erasure | Fixed by readers' notes and conditional writes. |
+| `--keep` removes what a restore reads; a late PUT or rename undoes an erasure | Fixed by readers' notes and conditional writes. [No clock](bugs/clock_expires_readers_note.md) ends a note too soon. |
 | A failed raise of the floor restores twice | [Fixed](bugs/one_restore_undoes_a_deletion.md). |
 | `--keep` skips a folder that the store does not list | Such names have [other folders](bugs/unlisted_name_is_not_erased.md) now. |
 | Each failed pass slows the rest | That code has gone. |
-| A drill's written copy passes for a recovery | [Fixed](bugs/drill_lets_keep_destroy_backup.md) for backups. A restore of the same image still says that it was restored already, and exits with 0. |
+| A drill's written copy passes for a recovery | [Fixed](bugs/drill_lets_keep_destroy_backup.md) for backups. [Fixed](bugs/restore_passes_over_changed_copy.md) for restores. |
 | A rival restore leaves orphans | The visit that its reminder brings deletes them within the hour, and the census any later ones. |
-| A sweep aborts a running restore's uploads | Still so. On Azure, a retry that ends within that abort could be deleted. No fix was tried. |
-| An upload that outlasts its reminder is purged late | Not followed. |
-| A backup prunes what it copied for a namespace that failed | Still so. It costs a second copy. |
+| A sweep aborts a running restore's uploads | [Fixed](bugs/sweep_aborts_restore.md). |
+| An upload that outlasts its reminder is purged late | [Fixed](bugs/slow_restore_is_purged_late.md). |
+| A backup prunes what it copied for a namespace that failed | No bug. No backup names those files, the command exits with 1, and the next copies them again. Only a killed command is promised to keep its files. Kept for ever, they would hold deleted rows beyond `--keep`. |
 | An object that lands after its image has gone stays | Only a placeholder of 20 bytes can land under an empty key. |
-| Backups judge a log's end apart from `verify` | They share the reader of a slot, `ends_too_soon` and `confirms`, but each has its own loop. Only `verify` holds the entries beyond a seal against it, which matters if both keys of an entry turn into seals before the floor shows it. |
-| A restore's fold is charged by stored bytes; a folder's lock on NFS; a whole upload is sent again | Not followed. |
+| Backups judge a log's end apart from `verify` | [Fixed](bugs/backup_believes_false_seal.md). |
+| A restore's fold is charged by stored bytes | [Fixed](bugs/restore_overruns_memory.md). |
+| A folder's lock on NFS | [Fixed](bugs/folder_lock_on_nfs.md), but not run there. |
+| A whole upload is sent again | No bug. It sends the same bytes to the same key, and so costs only time. |
 
 The leads about the chart, `adopt`, the doctor and older nodes' answers are of other kinds, and are not covered here.

@@ -10,7 +10,7 @@
 //! - A copy may have replaced the contents, so that the later entries belong to other segments. Or a setting
 //!   may have changed before them. The head then shows that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_bucket::Bucket;
@@ -22,11 +22,10 @@ use freshet_storage::lineage::current_head::{is_foreign, look_for_head, read_cur
 use freshet_storage::lineage::newer_objects::check_none_is_newer;
 use freshet_storage::list::{list_all, list_between};
 use freshet_storage::log::{
-    Entry, ListedSlot, Measured, Room, SEAL_BYTES, ends_too_soon, lost_entry, read_entries,
-    read_record,
+    Ends, Entry, Holding, ListedSlot, Measured, Room, SEAL_BYTES, Visitor, read_entries, walk,
 };
 use freshet_storage::paths::{self, Side};
-use freshet_storage::position::{Epoch, Position};
+use freshet_storage::position::Position;
 
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -46,11 +45,8 @@ const PAUSES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_s
 pub(crate) struct ListedLog {
     /// The entries that count, with their sizes.
     pub entries: Vec<(Position, u64)>,
-    /// The first slot that only the listing says to end an epoch.
-    first_end: Option<Position>,
-    /// The first slot that is empty, and ends the log.
-    open_end: Option<Position>,
-    /// Set if the head or its floor shows an epoch to be longer.
+    ends: Ends,
+    /// Set if an epoch is known to be longer.
     loss: Option<Error>,
     /// Whether any of the entries is not [settled](Measured::is_settled).
     is_unsettled: bool,
@@ -161,94 +157,77 @@ pub(crate) async fn list_log(
     };
     let (primary, mirror) = futures::try_join!(list(Side::Primary), list(Side::Mirror))?;
     let slots = ListedSlot::all(name, head, primary.into_iter().chain(mirror));
-    let listed = Vec::from_iter(slots.iter().map(|it| it.position));
-    // An entry with one key may have been acknowledged and have lost the other, so it cannot be left out. But it
-    // may also be under way, and would never count if its one key were lost. So we wait for that to be settled.
+    let listed = BTreeSet::from_iter(slots.iter().map(|it| it.position));
     let judge = |slot: ListedSlot| async move {
-        let (gives_up_at, mut pauses) = (host.now() + MAX_SETTLING_TIME, PAUSES);
-        loop {
-            let measured = slot.measure(host, bucket, name).await?;
-            if measured.is_none_or(|it| it.is_settled) || host.now() >= gives_up_at {
-                return Ok::<_, Error>(measured.map(|it| (slot.position, it)));
-            }
-            host.sleep(pauses.next_pause()).await;
-        }
+        Ok::<_, Error>((slot.position, measure_settled(host, bucket, name, &slot).await?))
     };
-    let judged = stream::iter(slots).map(judge).buffered(CONCURRENT_READS);
-    let mut sizes = judged.try_filter_map(futures::future::ok).try_collect().await?;
-    // Each turn ends, or passes an epoch.
-    loop {
-        let mut log = ListedLog::of(name, head, &sizes);
-        let Some(end) = log.open_end.filter(|_| log.loss.is_none()) else { return Ok(log) };
-        match has_lost_seal(host, bucket, name, end, &listed).await {
-            Ok(true) => sizes.insert(end, Measured { bytes: SEAL_BYTES, is_settled: true }),
-            Ok(false) => return Ok(log),
-            Err(loss @ Error::Damaged(_)) => {
-                log.loss = Some(loss);
-                return Ok(log);
-            }
-            Err(error) => return Err(error),
-        };
-    }
+    let measured = stream::iter(slots).map(judge).buffered(CONCURRENT_READS).try_collect().await?;
+    let mut lister = Lister { host, bucket, name, head, measured, log: ListedLog::default() };
+    let ends = walk((host, bucket), (name, head), &listed, &mut lister).await?;
+    Ok(ListedLog { ends, ..lister.log })
 }
 
-/// Holds the apparent `end` of a log against the slots that were `listed` from there on, and fails if they show
-/// it to be a lost entry. A listing can also miss a slot that was filled meanwhile, which is no harm.
-async fn has_lost_seal(
+/// An entry with one key may have been acknowledged and have lost the other, so it cannot be left out. But it
+/// may also be under way, and would never count if its one key were lost. So we wait for that to be settled.
+async fn measure_settled(
     host: &Host,
     bucket: &Bucket,
     name: &Name,
-    end: Position,
-    listed: &[Position],
-) -> Result<bool, Error> {
-    let Some(last) = listed.last().filter(|it| **it >= end) else { return Ok(false) };
-    if read_record(host, bucket, name, end).await?.is_some() {
-        return Ok(false);
+    slot: &ListedSlot,
+) -> Result<Option<Measured>, Error> {
+    let (gives_up_at, mut pauses) = (host.now() + MAX_SETTLING_TIME, PAUSES);
+    loop {
+        let measured = slot.measure(host, bucket, name).await?;
+        if measured.is_none_or(|it| it.is_settled) || host.now() >= gives_up_at {
+            return Ok(measured);
+        }
+        host.sleep(pauses.next_pause()).await;
     }
-    if let Some(&furthest) = listed.iter().rfind(|it| it.epoch == end.epoch && **it > end)
-        && read_record(host, bucket, name, furthest).await?.is_some_and(|it| it.confirms() > end)
-    {
-        return Err(lost_entry(name, end, false));
+}
+
+/// Gathers the sizes of the entries that count.
+struct Lister<'a> {
+    host: &'a Host,
+    bucket: &'a Bucket,
+    name: &'a Name,
+    head: &'a Head,
+    /// The listed slots that have yet to be visited.
+    measured: BTreeMap<Position, Option<Measured>>,
+    log: ListedLog,
+}
+
+impl Visitor for Lister<'_> {
+    async fn visit(&mut self, slot: Position) -> Result<Holding, Error> {
+        let Self { host, bucket, name, head, .. } = *self;
+        let measured = match self.measured.remove(&slot) {
+            Some(measured) => measured,
+            None => measure_settled(host, bucket, name, &ListedSlot::empty(head, slot)).await?,
+        };
+        Ok(match measured {
+            None => Holding::Nothing,
+            Some(Measured { bytes: SEAL_BYTES, .. }) => Holding::Seal,
+            Some(Measured { bytes, is_settled }) => {
+                self.log.entries.push((slot, bytes));
+                self.log.is_unsettled |= !is_settled;
+                Holding::Entry
+            }
+        })
     }
-    Ok(last.epoch > end.epoch)
+
+    async fn lose(&mut self, _: Position, loss: Error) -> Result<bool, Error> {
+        self.log.loss = Some(loss);
+        Ok(false)
+    }
 }
 
 impl ListedLog {
-    fn of(name: &Name, head: &Head, sizes: &BTreeMap<Position, Measured>) -> Self {
-        let (mut log, recorded) = (Self::default(), head.recorded_ends());
-        for epoch in (head.position.epoch.0..=head.epoch.0).map(Epoch) {
-            let mut next = head.position.max(epoch.start());
-            while let Some(&Measured { bytes, is_settled }) = sizes.get(&next)
-                && bytes != SEAL_BYTES
-                && !recorded.is_end(next)
-            {
-                log.entries.push((next, bytes));
-                log.is_unsettled |= !is_settled;
-                next = next.next();
-            }
-            if recorded.is_end(next) {
-                continue;
-            }
-            log.first_end.get_or_insert(next);
-            let is_sealed = sizes.contains_key(&next);
-            if recorded.of(epoch).is_some() || ends_too_soon(next, is_sealed, head.stored_end()) {
-                log.loss = Some(lost_entry(name, next, is_sealed));
-            }
-            if !is_sealed || log.loss.is_some() {
-                log.open_end = Some(next);
-                break;
-            }
-        }
-        log
-    }
-
     /// Whether a head that was read `later` than the listing shows that this is the log after `head`.
     /// If that `is_fresh`, any prefix will do that reaches what it confirms, however fast the owner folds.
     fn is_confirmed(&self, head: &Head, later: &Head, is_fresh: bool) -> bool {
-        let is_enough = is_fresh && self.loss.is_none() && self.first_end == self.open_end;
+        let is_enough = is_fresh && self.loss.is_none() && self.ends.first == self.ends.open;
         let positions = Vec::from_iter(self.entries.iter().map(|(position, _)| *position));
-        let end = self.open_end.unwrap_or(head.epoch.next().start());
-        (is_enough || self.first_end.is_none_or(|end| later.position <= end))
+        let end = self.ends.open.unwrap_or(head.epoch.next().start());
+        (is_enough || self.ends.first.is_none_or(|end| later.position <= end))
             && later.recorded_ends().agree_with(head.position, &positions, end)
     }
 }

@@ -62,7 +62,8 @@ pub async fn erase(
         inherited.finish(&lock).await?;
         // What a killed backup has copied of other namespaces stays for the next.
         inventory.retain(|name, _| erased.contains(name));
-        let Pruned { bytes, .. } = prune(&lock, &history, inventory, i64::MIN, &erased).await?;
+        let Pruned { bytes, .. } =
+            prune(&lock, &history, inventory, i64::MIN, None, &erased).await?;
         lock.confirm().await?;
         let keeps_versions = archive.bucket.keeps_versions().await.map_err(unavailable)?;
         Ok(Erased { erased, spared, bytes, keeps_versions })

@@ -126,6 +126,11 @@ impl Image {
         }
     }
 
+    /// Whether it has no change with a later commit `stamp`.
+    pub fn is_unwritten_since(&self, stamp: i64) -> bool {
+        self.log.is_empty() && self.contents.updated_at <= stamp
+    }
+
     /// Its stored form, and the id of that.
     pub fn encode(&self) -> (ObjectId, Bytes) {
         let body = envelope::encode(self);

@@ -43,30 +43,32 @@ pub(crate) async fn take_over(lock: &Lock) -> Result<(Inherited, History), Error
         let names = history.namespaces.keys();
         let inventory = inventory::list(&lock.archive.bucket, names, &inherited.doomed).await?;
         let all = inventory.keys().cloned().collect();
-        prune(lock, &history, inventory, i64::MIN, &all).await?;
+        prune(lock, &history, inventory, i64::MIN, None, &all).await?;
     }
     Ok((inherited, history))
 }
 
 /// Removes the backups from before `oldest`, and all of the `inventory` that no other needs. What a restore is reading
-/// stays, unless it is among the `erased`.
+/// `now` stays, unless it is among the `erased`.
 pub(crate) async fn prune(
     lock: &Lock,
     history: &History,
     inventory: Inventory,
     oldest: i64,
+    now: Option<i64>,
     erased: &BTreeSet<Name>,
 ) -> Result<Pruned, Error> {
     history.check_is_sound()?;
     let archive = &lock.archive;
-    let being_read = readers::in_use(archive).await?.backups;
+    let being_read = readers::in_use(archive, now).await?.backups;
     let old = history.times.iter().take_while(|time| **time < oldest);
     let (spared, expired): (Vec<i64>, Vec<i64>) = old.partition(|time| being_read.contains(time));
     let mut keys = unfinished_catalogs(archive, history.latest.time).await?;
     keys.extend(expired.iter().copied().map(catalog_key));
     removal::delete(lock, &keys).await?;
 
-    let InUse { images: mut in_use, expired: mut objects, .. } = readers::in_use(archive).await?;
+    let InUse { images: mut in_use, expired: mut objects, .. } =
+        readers::in_use(archive, now).await?;
     for time in spared {
         in_use.extend(archive.catalog(time).await?.namespaces.values().map(|line| line.image));
     }

@@ -18,7 +18,7 @@ use crate::archive::Archive;
 use crate::layout::READERS;
 use crate::transfer::Transfers;
 
-/// The note of a restore that was killed counts for so long, by the time of day.
+/// The note of a restore that was killed counts for so long, by the time of day of a cluster's store.
 pub(crate) const LIFETIME: Duration = Duration::from_secs(12 * 3600);
 
 #[derive(Serialize, Deserialize)]
@@ -43,8 +43,8 @@ pub(crate) async fn announce(
     restore: u64,
     backup: i64,
     images: BTreeSet<ObjectId>,
+    until: i64,
 ) -> Result<(), Error> {
-    let until = archive.host.wall_time().saturating_add(LIFETIME.as_millis() as i64);
     transfers
         .put(&archive.bucket, &key(restore), envelope::encode(&Note { until, backup, images }))
         .await
@@ -64,13 +64,14 @@ pub(crate) struct InUse {
     pub expired: Vec<String>,
 }
 
-pub(crate) async fn in_use(archive: &Archive) -> Result<InUse, Error> {
+/// No note expires unless a store has said what time it is `now`.
+pub(crate) async fn in_use(archive: &Archive, now: Option<i64>) -> Result<InUse, Error> {
     let mut in_use = InUse::default();
     let is_note = |it: &Listed| u64::from_str_radix(&it.key[READERS.len()..], 16).is_ok();
     for Listed { key, .. } in list_all(&archive.bucket, READERS).await?.into_iter().filter(is_note)
     {
         match archive.read::<Note>(&key).await {
-            Ok(Some((note, _))) if note.until > archive.host.wall_time() => {
+            Ok(Some((note, _))) if now.is_none_or(|now| now < note.until) => {
                 in_use.backups.insert(note.backup);
                 in_use.images.extend(note.images);
             }

@@ -37,7 +37,7 @@ pub(crate) async fn check(
     let taken = line.carried_from.unwrap_or(previous.time);
     let is_up_to_date = match head.restores.last() {
         Some(restore) => {
-            let is_as_of = |stamp| present.log.is_empty() && present.contents.updated_at == stamp;
+            let is_as_of = |stamp| present.is_unwritten_since(stamp);
             restore.newest_backup >= taken
                 || restore.image == line.image && restore.stamp.is_none_or(is_as_of)
         }

@@ -115,7 +115,7 @@ pub async fn take(
         history.add(catalog.clone());
         let pruned = async {
             inherited.finish(&lock).await?;
-            prune(&lock, &history, inventory, oldest, &BTreeSet::new()).await
+            prune(&lock, &history, inventory, oldest, Some(began), &BTreeSet::new()).await
         };
         let rekeyed = unmatched.lock().check();
         Ok(Taken { catalog, changed, failures, pruned: pruned.await, is_noted, rekeyed })

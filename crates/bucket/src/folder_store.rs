@@ -94,9 +94,19 @@ fn read(path: &Path, range: Option<Range<u64>>) -> io::Result<Option<Object>> {
     Ok(Some(Object { body: body.into(), tag }))
 }
 
-/// Writers and removers of a folder's files take turns, by a lock that ends with the result or its process.
-fn lock(folder: &Path) -> io::Result<File> {
-    let turn = File::open(folder)?;
+/// Writers and removers of the file at `path` take turns, by locks that end with the result or its process.
+fn take_turn(folder: &Path, path: &Path) -> io::Result<(File, Option<File>)> {
+    let turn = lock(File::open(folder)?, folder)?;
+    // NFS shows other machines only the lock of a file, which must be open for writing.
+    match File::options().write(true).open(path) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
+            Ok((turn, None))
+        }
+        file => Ok((turn, Some(lock(file?, path)?))),
+    }
+}
+
+fn lock(turn: File, path: &Path) -> io::Result<File> {
     for _ in 0..MAX_LOCK_TRIES {
         match turn.try_lock() {
             Ok(()) => return Ok(turn),
@@ -104,7 +114,7 @@ fn lock(folder: &Path) -> io::Result<File> {
             Err(TryLockError::Error(error)) => return Err(error),
         }
     }
-    Err(io::Error::other(format!("another process has locked {}", folder.display())))
+    Err(io::Error::other(format!("another process has locked {}", path.display())))
 }
 
 fn sync(folder: &Path) -> io::Result<()> {
@@ -142,7 +152,7 @@ fn write(root: &Path, key: &str, body: &[u8], when: &Precondition) -> io::Result
     if !matches!(when, Precondition::Matches(_)) {
         folder.ancestors().skip(1).try_for_each(sync_if_allowed)?;
     }
-    let turn = lock(folder)?;
+    let turn = take_turn(folder, &path)?;
     if !holds()? {
         return Ok(None);
     }
@@ -156,7 +166,7 @@ fn remove(root: &Path, keys: &[String]) -> io::Result<()> {
     let mut changed = BTreeSet::new();
     for path in keys.iter().map(|key| root.join(key)) {
         let folders = path.ancestors().skip(1).take_while(|folder| folder.starts_with(root));
-        let _turn = unless_absent(lock(path.parent().unwrap_or(root)))?;
+        let _turn = unless_absent(take_turn(path.parent().unwrap_or(root), &path))?;
         unless_absent(fs::remove_file(&path))?;
         changed.extend(folders.clone().map(Path::to_owned));
         // A folder is named after a namespace, so it goes with its last file.
@@ -283,6 +293,18 @@ mod tests {
             let failed = files.run::<()>(move |_| Err(kind.into())).await;
             assert!(matches!(failed, Err(StoreError::Unacceptable(_))), "{failed:?}");
         }
+    }
+
+    /// NFS shows other machines only the locks on files.
+    #[tokio::test]
+    async fn a_file_that_another_machine_has_locked_is_neither_swapped_nor_deleted() {
+        let folder = tempfile::tempdir().unwrap();
+        let (files, keys) = (FolderStore::new(folder.path()).unwrap(), ["a".into()]);
+        let tag = files.put("a", "old".into(), Precondition::Absent).await.unwrap();
+        let other = File::open(folder.path().join("a")).unwrap();
+        other.lock().unwrap();
+        assert!(files.put("a", "new".into(), Precondition::Matches(tag)).await.is_err());
+        assert!(files.delete(&keys).await.is_err());
     }
 
     #[tokio::test]

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 /// A date has whole seconds, and servers keep one for a while.
 const TOLERANCE: Duration = Duration::from_secs(2);
 
-/// What the latest reply to a PUT has shown. A process makes one every second.
+/// What the latest reply to a PUT has shown, or else the first to a GET. A node makes a PUT every second.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct StoreClock(Arc<Mutex<Option<Reading>>>);
 

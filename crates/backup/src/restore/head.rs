@@ -15,7 +15,6 @@ use freshet_storage::head::life::Filling;
 use freshet_storage::head::past::Past;
 use freshet_storage::head::restore_points::{RestorePoint, Retained};
 use freshet_storage::head::{Contents, Head};
-use freshet_storage::position::Epoch;
 
 use crate::image::Image;
 
@@ -37,14 +36,9 @@ pub(super) fn claimed_and_released(found: &Head, name: &Name, token: u64) -> Hea
     Head { position: end, ..head }.released(end)
 }
 
-/// The epoch that `head` has reserved, if any.
-pub(super) fn reserved_epoch(head: &Head) -> Option<Epoch> {
-    head.restore_points.all().iter().find_map(|point| point.reserves)
-}
-
 /// Reserves the head's own epoch, or else renews the reservation that an interrupted restore has left.
 pub(super) fn reserve(head: &mut Head, now: i64) {
-    let epoch = reserved_epoch(head).unwrap_or(head.epoch);
+    let epoch = head.restore_points.reserved_epoch().unwrap_or(head.epoch);
     end_reservation(head);
     head.erasure = None;
     let schema = Arc::new(Schema::new(ScalarType::Uint, Vec::new(), Vec::new()));

@@ -90,7 +90,7 @@ impl Job {
         freshet_format::encoding::write(&identity, &[], &mut asked);
         let key = format!("{RESTORES}{:032x}", digest(&asked).0);
 
-        let ((found, tag), now) = (read(bucket, &key).await?, archive.host.wall_time());
+        let ((found, tag), now) = (read(bucket, &key).await?, bucket.time_of_day());
         let found = found.filter(|it| now < it.until);
         let chosen = match &found {
             // The backups after its own may have been removed since.
@@ -128,7 +128,7 @@ impl Job {
         let record = Record { id, backup, at, until };
         let mut job =
             Self { backup, lines, is_resumed, is_announced: false, new_name, key, record };
-        job.is_announced = job.announce(restorer).await.is_ok();
+        job.is_announced = job.announce(restorer, until).await.is_ok();
         // The backup may have expired before the note was stored.
         select().await?;
         save(bucket, &job.key, tag, &job.record).await?;
@@ -145,9 +145,10 @@ impl Job {
         let keep_renewing = async {
             loop {
                 host.sleep(RENEWAL_INTERVAL).await;
-                let until = host.wall_time().saturating_add(LIFETIME.as_millis() as i64);
+                let until =
+                    restorer.bucket.time_of_day().saturating_add(LIFETIME.as_millis() as i64);
                 let _ = futures::join!(
-                    self.announce(restorer),
+                    self.announce(restorer, until),
                     self.edit(restorer.bucket, |it| it.until = until)
                 );
             }
@@ -167,10 +168,10 @@ impl Job {
         Ok(results)
     }
 
-    async fn announce(&self, restorer: &Restorer<'_>) -> Result<(), Error> {
+    async fn announce(&self, restorer: &Restorer<'_>, until: i64) -> Result<(), Error> {
         let images = self.lines.iter().map(|(_, line)| line.image).collect();
-        readers::announce(restorer.archive, restorer.transfers, self.record.id, self.backup, images)
-            .await
+        let Restorer { archive, transfers, .. } = restorer;
+        readers::announce(archive, transfers, self.record.id, self.backup, images, until).await
     }
 
     /// The record is swapped and never deleted, so that no late PUT can bring an ended restore back.

@@ -1,7 +1,8 @@
 //! Restoring namespaces into a cluster, which may be serving others.
 //!
 //! A namespace appears whole or not at all, and one that exists is never replaced. Its head remembers the image that
-//! it came from, so a restore that is run again passes over what it has finished.
+//! it came from, so a restore that is run again passes over what it has finished. What another restore brought
+//! back counts only while it has not changed.
 
 mod head;
 mod intent;
@@ -13,8 +14,8 @@ use std::time::Duration;
 
 use freshet_bucket::{Bucket, Swapped};
 use freshet_cluster::{Transport, read_roster};
-use freshet_format::Feature;
-use freshet_model::{Error, LifeId, Name, refuse};
+use freshet_format::{Feature, ObjectId};
+use freshet_model::{Error, LifeId, Name, Properties, refuse};
 use freshet_ownership::ask_for_release;
 use freshet_storage::canary::fingerprint;
 use freshet_storage::errors::unavailable;
@@ -25,12 +26,14 @@ use freshet_storage::lineage::current_head::note_used;
 use freshet_storage::lineage::floor::{Floor, SavedFloor};
 use freshet_storage::list::live_keys;
 use freshet_storage::paths;
+use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::put_reminder;
 
 use self::upload::{Upload, delete_leftovers};
 use crate::archive::Archive;
-use crate::capture::{list_log, read_head};
+use crate::capture::{Captured, capture, list_log, read_head};
 use crate::catalog::Line;
+use crate::image::Image;
 use crate::inventory::Folder;
 use crate::passes;
 use crate::rekeying::{Rekey, TriedKeys, rekey};
@@ -50,8 +53,10 @@ const NEEDED_FEATURES: &[Feature] = &[FORMAT_5, FORMAT_6];
 pub enum Restored {
     /// It is there now.
     Now,
-    /// An earlier run restored it from this very image. Clients may have changed it since.
+    /// An earlier run of this restore brought it back. Or another restore did, and it has not changed since.
     Earlier,
+    /// Another restore, such as a drill, brought back this very image. It has changed since, and was left alone.
+    ChangedSince,
     /// This restore brought it back, and a client has deleted it since.
     DeletedSince,
     /// Another namespace has the name, and was left alone.
@@ -75,6 +80,27 @@ pub struct Restorer<'a> {
 /// Whether this `restore` may fill the name. Its swap may have been saved unheard, and the namespace been deleted since.
 fn is_free(head: &Head, restore: u64) -> bool {
     head.contents.is_none() && !head.restores.contains(restore)
+}
+
+/// Whether the name has just the rows and settings that a restore of the `image` with this `id` gives it.
+fn is_as_restored(found: Captured, id: ObjectId, image: &Image) -> bool {
+    let Some((head, present)) = found.head.zip(found.image) else { return false };
+    let settings = |it: &Image| {
+        let Properties { read_only, retention, .. } = it.properties;
+        (
+            read_only,
+            retention,
+            it.pinned_replicas,
+            it.purging.within,
+            it.contents.schema.encryption.clone(),
+        )
+    };
+    // With no stamp on record, the restore has dated the namespace's creation.
+    let stamp = head.restores.last().and_then(|it| it.stamp);
+    head.restored_from == Some(id)
+        && present
+            .is_unwritten_since(stamp.unwrap_or(present.contents.created_at.saturating_add(1)))
+        && settings(&present) == settings(image)
 }
 
 impl Restorer<'_> {
@@ -132,19 +158,18 @@ impl Restorer<'_> {
         let encrypting = &keys.encrypting(bucket, &schema.encryption).await?;
         let key_fingerprint = schema.encryption.as_deref().map_or(0, fingerprint);
         let reserve = |head: &mut Head| {
-            head::reserve(head, host.wall_time());
+            head::reserve(head, bucket.time_of_day());
             Ok(())
         };
         let (mut head, mut outcome) =
             (self.change_if_free(name, restore, reserve).await?, Restored::Earlier);
-        if let Some(epoch) = head::reserved_epoch(&head).filter(|_| is_free(&head, restore)) {
+        if let Some(epoch) =
+            head.restore_points.reserved_epoch().filter(|_| is_free(&head, restore))
+        {
             // Its visit dates the rows that are to be purged, or ends the reservation if we never finish.
             let wait = image.purging.within.map_or(VISIT_AFTER, |it| VISIT_AFTER.min(it / 4));
-            let due = host.wall_time().saturating_add(wait.as_millis() as i64);
-            futures::try_join!(
-                put_reminder(host, bucket, name, epoch, due),
-                note_used(bucket, name)
-            )?;
+            let (wait_ms, due) = (wait.as_millis() as i64, &mut 0);
+            futures::try_join!(self.remind(name, epoch, wait_ms, due), note_used(bucket, name))?;
             let (claims, is_resumed) = (&head.claims, epoch < head.epoch);
             let upload = Upload {
                 archive,
@@ -157,18 +182,21 @@ impl Restorer<'_> {
                 key_fingerprint,
                 is_resumed,
             };
-            let restored = upload.run(image).await?;
+            let restored = upload.run(image.clone()).await?;
+            self.remind(name, epoch, wait_ms, due).await?;
             let (roster, _) = read_roster(bucket).await.map_err(unavailable)?;
             let life = roster.is_on(FORMAT_7).then(|| LifeId(host.random()));
             let fill = |head: &mut Head| {
-                if head::reserved_epoch(head) != Some(epoch) {
+                if head.restore_points.reserved_epoch() != Some(epoch) {
                     return Err(unavailable("its upload was purged, or took too long"));
                 }
-                head::fill(head, &restored, id, life, host.wall_time());
+                head::fill(head, &restored, id, life, bucket.time_of_day());
                 head.restores.add(Restore { stamp: life.and(Some(head.stamp())), ..record });
                 Ok(())
             };
             (head, outcome) = (self.change_if_free(name, restore, fill).await?, Restored::Now);
+            // The swap itself may have outlasted the reminder.
+            self.remind(name, epoch, wait_ms, due).await?;
             if is_resumed
                 && head.contents.is_some()
                 && head.segments() == restored.contents.segments
@@ -182,7 +210,28 @@ impl Restorer<'_> {
         }
         // Until the floor shows the head, its loss would go unnoticed.
         SavedFloor::default().raise(bucket, name, Floor::of(&head)).await?;
+        if !head.restores.contains(restore)
+            && !is_as_restored(capture(host, bucket, name).await?, id, &image)
+        {
+            return Ok(Restored::ChangedSince);
+        }
         Ok(outcome)
+    }
+
+    /// Has a sweep visit the name after `wait_ms`, unless the reminder that is `due` is still well ahead.
+    async fn remind(
+        &self,
+        name: &Name,
+        epoch: Epoch,
+        wait_ms: i64,
+        due: &mut i64,
+    ) -> Result<(), Error> {
+        let now = self.bucket.time_of_day();
+        if *due <= now.saturating_add(wait_ms / 2) {
+            *due = now.saturating_add(wait_ms);
+            put_reminder(&self.archive.host, self.bucket, name, epoch, *due).await?;
+        }
+        Ok(())
     }
 
     /// Swaps the head for one with the `change`, if it is free for this `restore`. Gives the head that it saved or found.

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
 use freshet_host::Lane;
-use freshet_model::{Changes, Error, Name};
+use freshet_model::{Changes, Error, Name, Schema};
 use freshet_search::{Built, SegmentInfo};
 use freshet_storage::errors::{damaged, unavailable};
 use freshet_storage::head::claims::Claims;
@@ -31,6 +31,8 @@ use crate::verify::{stored_entry, stored_segment};
 const FOLD_BYTES: u64 = 32 << 20;
 /// An entry may be compressed, and a fold holds its rows several times.
 const FOLD_BYTES_PER_STORED_BYTE: u64 = 4;
+/// So small an excess is not worth reading a run again.
+const UNCHARGED_BYTES: u64 = 64 << 10;
 
 /// The upload of one namespace.
 pub(super) struct Upload<'a> {
@@ -105,12 +107,15 @@ impl Upload<'_> {
     /// Applies a `run` of entries to the image's contents.
     async fn fold_run(&self, image: &mut Image, run: &[LogEntry]) -> Result<(), Error> {
         let bytes: u64 = run.iter().map(|entry| entry.bytes).sum();
-        let _room = self.transfers.reserve(bytes * FOLD_BYTES_PER_STORED_BYTE).await;
-        let read = |entry| {
-            self.transfers.read(stored_entry(self.archive, self.folder, image, entry, |it| it))
-        };
-        let entries = stream::iter(run.to_vec()).map(read).buffered(CONCURRENT_OBJECTS);
-        let entries: Vec<Entry> = entries.map_ok(|(_, entry)| entry).try_collect().await?;
+        let mut _room = self.transfers.reserve(bytes * FOLD_BYTES_PER_STORED_BYTE).await;
+        let mut entries = self.read_run(image, run).await?;
+        let needed = fold_bytes(&image.contents.schema, &entries);
+        if needed > UNCHARGED_BYTES + bytes * FOLD_BYTES_PER_STORED_BYTE {
+            // Whoever waited for more with some in hand could wait for ever.
+            drop((entries, _room));
+            _room = self.transfers.reserve(needed).await;
+            entries = self.read_run(image, run).await?;
+        }
 
         let (contents, mut changes) = (&mut image.contents, Vec::new());
         for entry in entries {
@@ -135,6 +140,14 @@ impl Upload<'_> {
         Ok(())
     }
 
+    async fn read_run(&self, image: &Image, run: &[LogEntry]) -> Result<Vec<Entry>, Error> {
+        let read = |entry| {
+            self.transfers.read(stored_entry(self.archive, self.folder, image, entry, |it| it))
+        };
+        let entries = stream::iter(run.to_vec()).map(read).buffered(CONCURRENT_OBJECTS);
+        entries.map_ok(|(_, entry)| entry).try_collect().await
+    }
+
     /// Adds a segment to `contents`, unless the `changes` come to nothing.
     async fn fold(&self, contents: &mut Contents, changes: Vec<Changes>) -> Result<(), Error> {
         let (host, schema) = (&self.transfers.host, contents.schema.clone());
@@ -147,6 +160,17 @@ impl Upload<'_> {
         contents.segments.push(SegmentInfo { object: self.object_for(id), ..info });
         Ok(())
     }
+}
+
+/// About what folding the `entries` takes: their rows and the stand-ins for absent vectors, and a segment of those.
+fn fold_bytes<'a>(mut schema: &'a Schema, entries: &'a [Entry]) -> u64 {
+    let mut bytes = 0;
+    for entry in entries {
+        schema = entry.schema.as_deref().unwrap_or(schema);
+        let rows = entry.changes.upserts.iter();
+        bytes += rows.map(|row| row.resident_bytes() + schema.null_bytes(row)).sum::<u64>();
+    }
+    2 * bytes
 }
 
 /// Deletes what other runs have uploaded for the reserved `epoch`, perhaps under another key. `head` has just been

@@ -87,3 +87,13 @@ async fn a_token_that_the_store_echoes_is_in_no_error() {
     let error = futures::join!(store.get("key", None), echo).0.unwrap_err().to_string();
     assert!(error.contains("ExpiredToken") && !error.contains("hunter2"), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_has_told_its_time_after_one_read() {
+    let data = TempDir::new().unwrap();
+    let (_emulator, bucket) = emulator(&data).await;
+    Bucket::new(Host::system(1), connect(&bucket, "")).put("roster", "a".into()).await.unwrap();
+    let store = connect(&bucket, "");
+    store.get("roster", None).await.unwrap();
+    assert!(store.time_of_day().is_some());
+}

@@ -74,6 +74,11 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
             (Ok(Restored::NameInUse), _) => {
                 println!("{name}: NOT RESTORED: it exists. Delete it first, or use --as");
             }
+            (Ok(Restored::ChangedSince), _) => {
+                println!(
+                    "{name}: NOT RESTORED: it has changed since an earlier restore. Delete it first, or use --as"
+                );
+            }
             (Ok(Restored::DeletedSince), _) => {
                 println!(
                     "{name}: NOT RESTORED AGAIN: it was restored, and a client has deleted it since"

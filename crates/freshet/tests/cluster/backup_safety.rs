@@ -6,7 +6,7 @@ use freshet_emulator::{Faults, Profile};
 use freshet_model::request::{format_datetime, parse_datetime};
 use serde_json::json;
 
-use crate::backups::{files, start, time_of};
+use crate::backups::{files, patch, start, time_of};
 use crate::customer_keys;
 use crate::fixture::{Cluster, Folder, until_true};
 use crate::table::Table;
@@ -372,4 +372,22 @@ async fn an_archive_of_f7ab0146_is_restored_added_to_and_erased_from() {
     run(&format!("verify --backup {archive}")).await;
     run(&format!("restore --from {archive} Cases --as last")).await;
     assert_eq!(texts("last").await, ["a lease", "a will", "a deed"]);
+}
+
+#[tokio::test]
+async fn a_restore_fails_for_a_drills_copy_that_has_changed_since() {
+    let ((lost, standby), folder) = (tokio::join!(start(1), start(1)), Folder::new());
+    let (client, archive) = (standby.client(0), folder.0.path().display());
+    let [_, read, mut written] = create(&lost, ["locked", "queried", "written"]).await;
+    tool(&lost, &format!("backup --to {archive}")).await.ok();
+    let restore = format!("restore --from {archive}");
+    tool(&standby, &restore).await.ok();
+    read.check(&client).await;
+    written.delete(&client, 0..40).await;
+    patch(&client, "locked", "metadata", json!({"read_only": true})).await;
+    for _ in 0..2 {
+        let ran = tool(&standby, &restore).await.failed("written: NOT RESTORED: it has changed");
+        assert!(ran.failed("locked: NOT RESTORED").stdout.contains("1 more had been restored"));
+        written.until_indexed(&client).await;
+    }
 }

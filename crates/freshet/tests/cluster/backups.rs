@@ -38,7 +38,7 @@ pub fn time_of(backup: &Ran) -> &str {
     backup.stdout.split_once("Backup ").unwrap().1.split(' ').next().unwrap()
 }
 
-async fn patch(client: &Client, name: &str, what: &str, body: Value) {
+pub async fn patch(client: &Client, name: &str, what: &str, body: Value) {
     let path = format!("/v1/namespaces/{name}/{what}");
     let client = client.clone().with_header("idempotency-key", &format!("{path}{body}"));
     settled(async || client.send("PATCH", &path, body.to_string()).await).await.ok().unwrap();

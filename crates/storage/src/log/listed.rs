@@ -27,19 +27,25 @@ pub struct ListedSlot {
 }
 
 impl ListedSlot {
+    /// One of which the listing had no key.
+    pub fn empty(head: &Head, position: Position) -> Self {
+        let mut ends =
+            head.recorded_ends().of(position.epoch).into_iter().chain([head.stored_end()]);
+        Self {
+            position,
+            sizes: Vec::new(),
+            spare: None,
+            is_mirrored: head.mirrors(position.epoch),
+            is_committed: ends.any(|end| end.epoch == position.epoch && position < end),
+        }
+    }
+
     /// Those of the `listed` objects of the namespace that has this `head`, in order.
     pub fn all(name: &Name, head: &Head, listed: impl IntoIterator<Item = Listed>) -> Vec<Self> {
-        let (mut slots, recorded) = (BTreeMap::new(), head.recorded_ends());
+        let mut slots = BTreeMap::new();
         for Listed { key, bytes } in listed {
             let Some((side, position)) = Side::parse(name, &key) else { continue };
-            let mut ends = recorded.of(position.epoch).into_iter().chain([head.stored_end()]);
-            let slot = slots.entry(position).or_insert_with(|| Self {
-                position,
-                sizes: Vec::new(),
-                spare: None,
-                is_mirrored: head.mirrors(position.epoch),
-                is_committed: ends.any(|end| end.epoch == position.epoch && position < end),
-            });
+            let slot = slots.entry(position).or_insert_with(|| Self::empty(head, position));
             match side {
                 Side::Spare => slot.spare = Some(bytes),
                 Side::Primary | Side::Mirror => slot.sizes.push(bytes),

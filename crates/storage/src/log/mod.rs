@@ -13,6 +13,7 @@ mod onward;
 mod replay;
 mod room;
 mod slot;
+mod walk;
 
 pub(crate) use entry::may_be_of_other_claim;
 pub use entry::{Entry, NameHash, Record, SEAL_BYTES};
@@ -25,3 +26,4 @@ pub use slot::{
     read_entry_within, read_record, read_record_within, restore_key, seal,
 };
 pub(crate) use slot::{Reading, Slots};
+pub use walk::{Ends, Holding, Visitor, walk};

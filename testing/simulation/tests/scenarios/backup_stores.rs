@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_backup::{Archive, Line, Options, Restored, Restorer, Selection, Transfers};
+use freshet_backup::{
+    Archive, Job, Line, Options, Request, Restored, Restorer, Selection, Transfers,
+};
 use freshet_bucket::{Bucket, Listed, MemoryStore, Object, Precondition, Store, StoreError, Tag};
 use freshet_host::Host;
 use freshet_model::Name;
@@ -14,6 +16,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde_json::{Value, json};
 
+use super::undo::{HOUR, MINUTE, path};
 use super::*;
 
 type Hook = dyn Fn(Verb, &str, usize) -> BoxFuture<'static, Result<(), StoreError>> + Send + Sync;
@@ -256,6 +259,130 @@ fn an_erasure_leaves_nothing_on_a_store_that_lists_folder_by_folder() {
             let selection = Selection { prefix: Some("t166".into()), ..Selection::default() };
             freshet_backup::erase(&operator.archive, &selection, false).await.unwrap();
             assert_eq!(list_all(&operator.archive.bucket, "data/t166").await.unwrap(), []);
+        },
+    );
+}
+
+#[test]
+fn no_wrong_clock_lets_a_backup_remove_what_a_restore_is_reading() {
+    const DAY_MS: i64 = 86_400_000;
+    for [restores_error, backups_error] in [[0, DAY_MS], [-DAY_MS, 0]] {
+        tell(
+            |_| {},
+            async |client| {
+                create(client).await;
+                let (operator, rows) = (Operator::new(client), client.perform(NAME, READ).await);
+                operator.back_up().await;
+                let (archive, bucket) = (&operator.archive, &operator.cluster);
+                let (transport, machine) =
+                    (&*client.fleet.world.transport(0), client.fleet.computer(0).unwrap());
+                let transfers = &Transfers::new(operator.host.clone(), 4 << 20);
+                let restorer = &Restorer { archive, bucket, transport, transfers, rekeys: &[] };
+                let request =
+                    Request { new_name: Name::new("restored").ok(), ..Request::default() };
+                client.perform(NAME, Operation::Delete).await;
+
+                machine.set_wall_error(restores_error);
+                let job = Job::begin(restorer, request).await.unwrap();
+                machine.set_wall_error(backups_error);
+                sleep(ms(3_000)).await;
+                let options = Options { keep: Some(Duration::ZERO), ..Options::default() };
+                freshet_backup::take(bucket, archive, transfers, &options).await.unwrap();
+                machine.set_wall_error(restores_error);
+                assert_eq!(job.run(restorer).await, Ok(vec![Ok(Restored::Now)]));
+                machine.set_wall_error(0);
+                assert_eq!(client.insist(0, "restored", &READ).await.0, rows);
+            },
+        );
+    }
+}
+
+/// Restores a backup of [`NAME`], with a `pause` at its first segment. That and the caller get the segment's key.
+async fn restore_with_a_pause(client: &Client, pause: impl AsyncFn(&str)) -> String {
+    let mut operator = Operator::new(client);
+    let (lines, (uploads, mut keys)) = (operator.back_up().await, tokio::sync::mpsc::channel(1));
+    let report = move |verb, key: &str, _| {
+        if verb == Verb::Put && key.contains("/segments/") {
+            let _ = uploads.try_send(key.to_owned());
+        }
+        async { Ok(()) }.boxed()
+    };
+    operator.cluster = operator.front(&operator.cluster, Box::new(report));
+    let mut restore = Box::pin(operator.restore(client, &lines));
+    let segment = tokio::select! {
+        biased;
+        key = keys.recv() => key.unwrap(),
+        _ = &mut restore => panic!("it uploaded nothing"),
+    };
+    pause(&segment).await;
+    assert_eq!(restore.await, Restored::Now);
+    segment
+}
+
+#[test]
+fn a_sweep_aborts_no_upload_of_a_running_restore() {
+    tell(
+        |plan| plan.settings.purge_within = ms(40_000),
+        async |client| {
+            create(client).await;
+            let bucket = Operator::new(client).cluster;
+            restore_with_a_pause(client, async |segment| {
+                let note = format!("{segment}.upload-31");
+                bucket.put(&note, Bytes::new()).await.unwrap();
+                sleep(ms(35_000)).await;
+                assert!(bucket.get(&note).await.unwrap().is_some());
+            })
+            .await;
+        },
+    );
+}
+
+#[test]
+fn rows_that_a_slow_restore_brings_back_hidden_are_purged_by_their_deadline() {
+    tell(
+        |plan| plan.settings.purge_within = 24 * HOUR,
+        async |client| {
+            client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+            client.await_index(NAME).await;
+            client.manage("PATCH", path(NAME, "purge"), json!({"within_seconds": 3600})).await;
+            client.perform(NAME, remove(7)).await;
+            let segment = restore_with_a_pause(client, async |_| sleep(45 * MINUTE).await).await;
+            assert!(client.fleet.world.storage.read(&segment).is_some());
+            sleep(HOUR + MINUTE).await;
+            assert!(client.fleet.world.storage.read(&segment).is_none());
+        },
+    );
+}
+
+#[test]
+fn a_restore_keeps_to_its_memory_though_logs_are_far_smaller_than_their_rows() {
+    const MEMORY_BYTES: usize = 4 << 20;
+    tell(
+        |plan| plan.indexers = 0,
+        async |client| {
+            for number in 0..12 {
+                let rows = Vec::from_iter((0..2_000).map(|id| json!({"id": id})));
+                let schema = json!({"vector": {"type": "[256]f32", "ann": true, "nullable": true}});
+                let write = json!({"upsert_rows": rows, "schema": schema, "distance_metric": "cosine_distance"});
+                client.manage("POST", format!("/v2/namespaces/t{number}"), write).await;
+            }
+            let (operator, room) =
+                (Operator::new(client), Arc::new(tokio::sync::Semaphore::new(MEMORY_BYTES)));
+            let hold = move |_, key: &str, _| {
+                // Each fold has had so much of stand-ins.
+                let bytes = if key.contains("/segments/") { 2_000 * 256 * 4 } else { 0 };
+                let held =
+                    room.clone().try_acquire_many_owned(bytes).expect("it has too much in hand");
+                sleep(ms(300)).map(|()| Ok(drop(held))).boxed()
+            };
+            let (archive, bucket) =
+                (&operator.archive, &operator.front(&operator.cluster, Box::new(hold)));
+            let transport = &*client.fleet.world.transport(0);
+            let transfers = &Transfers::new(operator.host.clone(), MEMORY_BYTES as u64);
+            let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &[] };
+            let rename = |name: &Name| Name::new(&format!("restored-{name}")).unwrap();
+            let restored = restorer.restore(1, &operator.back_up().await, rename).await;
+            assert_eq!(restored, Ok(vec![Ok(Restored::Now); 12]));
         },
     );
 }

@@ -179,3 +179,35 @@ fn a_backup_is_dated_by_the_clusters_store_whatever_its_own_clock_says() {
         },
     );
 }
+
+#[test]
+fn a_backup_fails_where_seals_have_taken_the_place_of_an_entry_that_a_later_one_confirms() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        without_indexers(&mut plan);
+        let client = &Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        let (owner, other) = create(client).await;
+        sleep(ms(3_000)).await;
+        let records = ["floors/tenant", "heads/tenant"].map(|key| (key, world.storage.read(key)));
+        for id in 0..3 {
+            client.perform(NAME, remove(id)).await;
+        }
+        let _claims = Vec::from_iter(client.fleet.addresses().map(|it| world.hold_claims(it)));
+        client.fleet.kill(owner);
+        sleep(ms(1_000)).await;
+        for (key, body) in records.into_iter().chain([(SLOT, None)]) {
+            world.storage.overwrite(key, body);
+        }
+        let host = client.fleet.computer(other).unwrap().host();
+        let (bucket, transfers) =
+            (&world.bucket(other, &host), &Transfers::new(host.clone(), 4 << 20));
+        seal(bucket, &Name::new(NAME).unwrap(), Epoch(1).start().next(), true).await.unwrap();
+        let archive =
+            &Archive { bucket: Bucket::new(host.clone(), Arc::new(MemoryStore::new())), host };
+        let taken = freshet_backup::take(bucket, archive, transfers, &Options::default()).await;
+        let failures = taken.unwrap().failures;
+        assert!(matches!(failures[..], [(_, Error::Damaged(_))]), "{failures:?}");
+    });
+    told.unwrap();
+}

@@ -69,11 +69,13 @@ impl Collector {
         let garbage = orphans.difference(&sealed).copied().map(Garbage::Part).chain(beside_seals);
         self.schedule(context.host.now() + context.settings.grace, garbage);
 
-        // Whether its segment was published or given up, an upload that is not awaited is of no use.
+        // Whether its segment was published or given up, an upload that is not awaited is of no use. But a
+        // restore, which may be running, uploads without the owner's knowledge.
+        let reserved = saved.head.restore_points.reserved_epoch();
         let is_stale_upload = |key: &String| {
             let target = parse_upload_note(key).and_then(|(object, _)| Part::parse(name, object));
             matches!(target, Some(Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id))
-            if Epoch::of(id) <= *epoch && !self.is_open(id))
+            if Epoch::of(id) <= *epoch && Some(Epoch::of(id)) != reserved && !self.is_open(id))
         };
         let uploads: Vec<String> =
             listed.into_iter().map(|it| it.key).filter(is_stale_upload).collect();

@@ -23,6 +23,7 @@ pub use self::point::{RestorePoint, Retained, SPANS_PER_RETENTION};
 use self::stored::StoredPoints;
 use crate::head::contents::Contents;
 use crate::paths::Part;
+use crate::position::Epoch;
 use crate::retention::copies::CopyId;
 use crate::retention::purging::AT_ONCE;
 
@@ -69,6 +70,11 @@ impl RestorePoints {
     /// Whether any point needs `part`.
     pub fn keeps(&self, part: Part) -> bool {
         self.0.iter().any(|point| point.keeps(part))
+    }
+
+    /// The epoch that a restore has [reserved](RestorePoint::reserves), if any.
+    pub fn reserved_epoch(&self) -> Option<Epoch> {
+        self.0.iter().find_map(|point| point.reserves)
     }
 
     /// The objects of the points that are no longer among the `later` ones. Those may need some of them too.
