@@ -185,8 +185,10 @@ async fn a_command_that_is_killed_loses_nothing_and_is_finished_by_running_it_ag
         }
     }
     tool(&second, &line).await.ok();
-    tables[0].upsert(&client, [1], 2).await;
     assert!(tool(&second, &line).await.ok().stdout.contains("12 more had been restored already"));
+    tables[0].upsert(&client, [1], 2).await;
+    let ran = tool(&second, &line).await.failed("matter-0: NOT RESTORED: it has changed");
+    assert!(ran.stdout.contains("11 more had been restored already"));
     futures::future::join_all(tables.iter().map(|table| table.check(&client))).await;
     tool(&second, "verify").await.ok();
 }
