@@ -373,7 +373,7 @@ fn a_restore_keeps_to_its_memory_though_logs_are_far_smaller_than_their_rows() {
                 let bytes = if key.contains("/segments/") { 2_000 * 256 * 4 } else { 0 };
                 let held =
                     room.clone().try_acquire_many_owned(bytes).expect("it has too much in hand");
-                sleep(ms(300)).map(|()| Ok(drop(held))).boxed()
+                sleep(ms(300)).map(|()| drop(held)).map(Ok).boxed()
             };
             let (archive, bucket) =
                 (&operator.archive, &operator.front(&operator.cluster, Box::new(hold)));
