@@ -38,7 +38,7 @@ pub fn time_of(backup: &Ran) -> &str {
     backup.stdout.split_once("Backup ").unwrap().1.split(' ').next().unwrap()
 }
 
-async fn patch(client: &Client, name: &str, what: &str, body: Value) {
+pub async fn patch(client: &Client, name: &str, what: &str, body: Value) {
     let path = format!("/v1/namespaces/{name}/{what}");
     let client = client.clone().with_header("idempotency-key", &format!("{path}{body}"));
     settled(async || client.send("PATCH", &path, body.to_string()).await).await.ok().unwrap();
@@ -185,8 +185,10 @@ async fn a_command_that_is_killed_loses_nothing_and_is_finished_by_running_it_ag
         }
     }
     tool(&second, &line).await.ok();
-    tables[0].upsert(&client, [1], 2).await;
     assert!(tool(&second, &line).await.ok().stdout.contains("12 more had been restored already"));
+    tables[0].upsert(&client, [1], 2).await;
+    let ran = tool(&second, &line).await.failed("matter-0: NOT RESTORED: it has changed");
+    assert!(ran.stdout.contains("11 more had been restored already"));
     futures::future::join_all(tables.iter().map(|table| table.check(&client))).await;
     tool(&second, "verify").await.ok();
 }
