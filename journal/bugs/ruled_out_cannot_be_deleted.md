@@ -28,6 +28,8 @@ These two stories leave the same objects in the bucket, but for their random bit
 Only a head records `read_only`, and no node need remember anything. So a deletion gets the same reply in both. It must succeed in the first. In the second it must not: a hold can be lifted only by an admin key, any key that writes can delete,
 and putting back the true head would still have repaired everything. An old head beside its own floor is like the second story. A refusal costs a manual repair, and a success could lose data that is under a legal hold.
 
+Nor would it help if a segment said which cluster made it. A restored or adopted cluster's own segments were made by another, and a copy that was never adopted has the same id.
+
 ## What was not tried
 
 A deletion after an admin has lifted `read_only` once more would not pass over a hold. But by reading, it needs a new rule of ownership. The true owner may still be running, and a head that is ruled out names neither it nor its epoch.
