@@ -315,7 +315,6 @@ fn deleting_repairs_another_clusters_entry_without_meeting_it() {
 
 /// A process that stops in good order takes its pulse with it.
 #[test]
-#[should_panic(expected = "known bug deletion_misses_foreign_entry")]
 fn deleting_repairs_another_clusters_entry_that_lands_after_the_node_has_stopped() {
     let key = slot(NAME, 1, 0);
     let other = super::log::entry_of_another_cluster(&key);
@@ -325,7 +324,10 @@ fn deleting_repairs_another_clusters_entry_that_lands_after_the_node_has_stopped
         rig.fleet.stop(NODE).await;
         rig.kill_all_and_let_requests_land().await;
         rig.replace(&key, other);
-        assert!(rig.damage().await.is_empty(), "known bug deletion_misses_foreign_entry");
+        assert_eq!(rig.damage().await, [""; 0]);
+        rig.restart_node().await;
+        rig.write(NAME, &[7], &[]).await;
+        check_repaired(rig, Ok(json!([{"id": 7, "tenant": NAME}]))).await;
     });
 }
 
@@ -606,7 +608,12 @@ fn an_owner_notices_an_old_head_as_soon_as_it_would_delete_what_it_inherited() {
             rig.replace(key, Some(older[key].clone()));
         }
         restart_unswept(rig).await;
-        open_with_first_entry_hidden(rig).await;
+        // The claim's own listing must not see the later log either.
+        let later =
+            Objects::from_iter(exact.clone().extract_if(.., |key, _| key.contains("/0000000002/")));
+        later.keys().for_each(|key| drop(rig.replace(key, None)));
+        rig.rows(NAME).await.unwrap();
+        later.into_iter().for_each(|(key, body)| drop(rig.replace(&key, Some(body))));
         sleep(SWEEPING_TIME).await;
         assert!(rig.world.storage.read(&slot(NAME, 1, 0)).is_some(), "the true head needs it");
         assert_eq!(rig.rows(NAME).await, Err(500));
