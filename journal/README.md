@@ -134,6 +134,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [One record for each request: the audit log, usage and slow queries](request-records.md)
 - [Proof of erasure, and sizes in the list call](erasure.md)
 - [Leads about undoing, purges and backups](leads-of-undo-and-backups.md)
+- [Leads about keys, tenants and the audit log](leads-of-keys.md)
 - [Very many namespaces: listing, the limit on open ones, and the census](many-namespaces.md)
 - [Alerts that can fire](monitoring.md)
 - [Other stores, and how to tell a safe one](stores.md)

@@ -17,7 +17,12 @@ Testers left these without a script. *Read* means that the code was read, and no
 | `["Or", [tokens, ["Not", tokens]]]` highlights a sentence with no match | As documented: a fragment is scored as a document |
 | An `And` with a filter on another attribute marks nothing | As documented: only the parts that search the text count |
 | The CSV cell `{t,f}` becomes `[]string` | No value is changed. `--schema` gives another type |
-| Scores of integers from 2^53 up, and `legal` sentences, against an exact model | Not tried |
+| Scores of integers from 2^53 up | A tester found 850 of 850 rankings exact |
+| `legal` sentences against an exact model | Not tried |
+| An overflow under a curve | [Fixed](bugs/curve_hides_overflow.md) |
+| `VectorDist` across namespaces with different metrics | A tester got the right answer or a 400 |
+| Under `legal`, a row that `BM25` finds through spaced letters can have no highlight | Not followed. The manual promises those fragments only for filters |
+| A partition whose value is the text `__HIVE_DEFAULT_PARTITION__` becomes null | Not followed |
 | A follower in doubt searches all of a spread namespace. A part's snapshot expires. A warm search is cut off at 12 s | Not followed: they cost time or a 503, and no wrong row |
 | DuckDB's CSV list of strings becomes floats | [Fixed](bugs/csv_list_of_codes_becomes_floats.md) |
 | DuckDB's Parquet v2 with a `uint32` of 2^32 - 1 is refused | It is, with status 1. pyarrow cannot read that file either |
