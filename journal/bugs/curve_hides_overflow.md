@@ -1,9 +1,10 @@
 # An overflow under `Saturate` or `Decay` gave a wrong score with a 200
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester of the engine and of imports
-- **Test:** `a_sum_or_a_score_that_overflows_is_refused` in `crates/freshet/tests/cluster/value_edges.rs`
+- **Test:** `a_sum_or_a_score_that_overflows_is_refused` and `an_offset_skips_no_row_for_its_unknown_score` in `crates/freshet/tests/cluster/value_edges.rs`
+- **Left:** Such a row ranks first, and only the rows that are returned are checked. So the first page gets the 400, but a page by `offset` beyond that row is shifted.
 
 ## How it showed
 
@@ -15,4 +16,8 @@ A curve was taken of the greatest float in the overflow's place, and forgot the 
 
 ## Fix
 
-A curve of an overflow is one too, so the query gets a 400. That also refuses the curves that would have come out right, at 0 or 1.
+A curve of an overflow is one too, so the query gets a 400, unless the value is surely beyond the greatest float and the curve is flat there.
+
+## Attempts to break it
+
+At first every such curve was refused. A tester found that its row then ranked first, which shifted pages by `offset` that had been right (overflowed_decay_shifts_page).

@@ -15,6 +15,8 @@ pub struct Worth {
     is_long: bool,
     /// If so it stays at its bound, where the query that returns it is refused.
     has_overflowed: bool,
+    /// Whether it may have come back within that bound since.
+    may_be_less: bool,
     /// The long values that curves were taken of, negated under a `Decay`. A curve is worked out in
     /// floats, so this orders the rows that it gives one height.
     lean: Number,
@@ -22,7 +24,13 @@ pub struct Worth {
 
 impl From<f64> for Worth {
     fn from(value: f64) -> Self {
-        Self { value: value.into(), is_long: false, has_overflowed: false, lean: 0.0.into() }
+        Self {
+            value: value.into(),
+            is_long: false,
+            has_overflowed: false,
+            may_be_less: false,
+            lean: 0.0.into(),
+        }
     }
 }
 
@@ -69,7 +77,12 @@ impl Worth {
     pub fn sum(parts: impl Iterator<Item = Self>) -> Self {
         parts.fold(0.0.into(), |sum: Self, part| {
             if sum.has_overflowed || part.has_overflowed {
-                return Self::max([sum, part].into_iter().filter(|it| it.has_overflowed));
+                let are_opposed = sum.to_f64() * part.to_f64() < 0.0;
+                let may_be_less = are_opposed || sum.may_be_less || part.may_be_less;
+                return Self {
+                    may_be_less,
+                    ..Self::max([sum, part].into_iter().filter(|it| it.has_overflowed))
+                };
             }
             if sum.is_plain() && part.is_plain() {
                 return Self::from(sum.to_f64() + part.to_f64()).clamped();
@@ -87,7 +100,7 @@ impl Worth {
     /// Its product with `weight`, which is not negative.
     pub fn times(self, weight: f64) -> Self {
         if self.has_overflowed && weight != 0.0 {
-            return self;
+            return Self { may_be_less: self.may_be_less || weight < 1.0, ..self };
         }
         if self.is_plain() || weight == 0.0 {
             return Self::from(weight * self.to_f64()).clamped();
@@ -95,12 +108,13 @@ impl Worth {
         Self::new(self.value.times(weight), self.is_long, self.lean)
     }
 
-    /// The height of `curve` here. That at an overflow is unknown, and counts as an overflow too.
+    /// The height of `curve` here. If an overflow leaves that unknown, it counts as an overflow too.
     pub fn under(self, curve: Curve) -> Self {
-        if self.has_overflowed {
-            return Self { value: MAX_SCORE.into(), ..self };
-        }
         let height = curve.at(self.to_f64());
+        let is_flat = || (height - curve.at(self.to_f64() * f64::INFINITY)).abs() < f64::EPSILON;
+        if self.has_overflowed && (self.may_be_less || !is_flat()) {
+            return Self { value: MAX_SCORE.into(), may_be_less: true, ..self };
+        }
         if self.is_plain() || self.to_f64() < 0.0 {
             return height.into();
         }
@@ -121,7 +135,8 @@ impl Worth {
     fn new(value: Number, is_long: bool, lean: Number) -> Self {
         // Adding zero turns -0 into +0, so that scores order as their bits do.
         let value = if is_long { value.plus(0.0.into()) } else { (value.to_f64() + 0.0).into() };
-        Self { value, is_long, has_overflowed: false, lean: bounded(lean) }.clamped()
+        Self { value, is_long, has_overflowed: false, may_be_less: false, lean: bounded(lean) }
+            .clamped()
     }
 }
 

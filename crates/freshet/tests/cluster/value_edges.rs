@@ -32,6 +32,11 @@ async fn a_sum_or_a_score_that_overflows_is_refused() {
         (200, json!({"top_k": 2, "rank_by": ["Saturate", value, {"midpoint": 1}]})),
         (400, json!({"top_k": 2, "rank_by": ["Saturate", tenfold, {"midpoint": 1e308}]})),
         (400, json!({"top_k": 2, "rank_by": ["Decay", tenfold, {"midpoint": 1e308}]})),
+        (200, json!({"top_k": 2, "rank_by": ["Decay", tenfold, {"midpoint": 1}]})),
+        (
+            400,
+            json!({"top_k": 2, "rank_by": ["Decay", ["Product", 1e-308, tenfold], {"midpoint": 1}]}),
+        ),
         (400, json!({"top_k": 2, "compute_attributes": {"y": tenfold}})),
     ] {
         assert_eq!(cluster.client(0).query("m", &query).await.unwrap().status, status, "{query}");
@@ -108,5 +113,18 @@ async fn a_write_does_not_ignore_its_query_string() {
         let path = format!("/v2/namespaces/m?{parameter}");
         let reply = cluster.client(0).send("POST", &path, r#"{"upsert_rows":[{"id":1}]}"#).await;
         assert_eq!(reply.unwrap().status, status);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug curve_hides_overflow")]
+async fn an_offset_skips_no_row_for_its_unknown_score() {
+    let cluster = Cluster::start(1, &[]).await;
+    let rows = json!([{"id": 1, "x": 1.5}, {"id": 2, "x": 1e308}]);
+    assert_eq!(write(&cluster, "m", json!({"upsert_rows": rows})).await, 200);
+    let score = json!(["Decay", ["Product", 10, ["Attribute", "x"]], {"midpoint": 1e308}]);
+    let query = json!({"top_k": 1, "offset": 1, "rank_by": score});
+    if let Ok(reply) = cluster.client(0).query("m", &query).await.unwrap().ok() {
+        assert_eq!(reply["rows"][0]["id"], 2, "known bug curve_hides_overflow");
     }
 }
