@@ -18,3 +18,7 @@ Since [an earlier fix](source_forgets_running_copy.md), only a finished copy or 
 Before a destination refuses such a copy for good, it has the source forget it. That costs the refusal one call and one swap of the source's head. It gets a 503 if that fails.
 
 To end all copies into that destination was considered. It would bring the earlier bug back for those that still run.
+
+## Attempts to break it
+
+A tester found that the destination kept the refused copy's snapshot for the next (refused_resend_keeps_snapshot), and that one request's refusal ended another's record (refusal_forgets_another_copy). The snapshot is now dropped, and the record stays if the destination knows of such another request.

@@ -69,7 +69,7 @@ pub(super) enum Staging {
     /// A snapshot that this attempt may use is staged.
     Complete(Turn),
     /// It is being staged, by a task that gives the turn back.
-    Begun(oneshot::Receiver<Result<Turn, Error>>),
+    Begun(oneshot::Receiver<(Turn, Result<(), Error>)>),
 }
 
 impl<'a> Attempt<'a> {
@@ -118,7 +118,8 @@ impl<'a> Attempt<'a> {
             Ok(Staging::Complete(turn)) => Ok(turn),
             Ok(Staging::Begun(staged)) => {
                 let staged = host.until(deadline, staged).await.map_err(is_running)?;
-                self.or_call_off(staged.map_err(|_| no_longer_owner())?).await
+                let (mut turn, staged) = staged.map_err(|_| no_longer_owner())?;
+                self.or_call_off(&mut turn, staged).await.map(|()| turn)
             }
             Err(failure) => Err(failure),
         };
@@ -187,8 +188,9 @@ impl<'a> Attempt<'a> {
         let look = |state: &State| (state.documents.clone(), state.properties.clone());
         let deadline = self.renewed_call().deadline;
         let (documents, properties) = owner.tenure().read(owner.replica(), deadline, look).await?;
-        self.or_call_off(self.check_destination(&documents, &properties)).await?;
+        self.or_call_off(&mut turn, self.check_destination(&documents, &properties)).await?;
         if let Some(snapshot) = &new {
+            turn.has_displaced |= self.shares_its_id(&turn);
             turn.life = snapshot.source.life().zip(snapshot.copy.clone());
             (turn.taken_for, turn.unstaged) = (Some(self.signature()), new);
         }
@@ -198,7 +200,7 @@ impl<'a> Attempt<'a> {
         let request = self.request.clone();
         self.registry.context.host.detach(async move {
             let staged = stage(&owned, &mut turn, &request, &local).await;
-            let _ = done.send(staged.map(|()| turn));
+            let _ = done.send((turn, staged));
         });
         Ok(Staging::Begun(finished))
     }
@@ -278,6 +280,7 @@ impl<'a> Attempt<'a> {
             allowed(state).and_then(|()| self.check_drops(&state.documents, schema.as_deref()))
         };
         let result = owner.finish_copy(&call, self.identity, allowed, &mut turn.staged).await;
+        let result = self.or_call_off(&mut turn, result).await;
         // After a final answer the key may come again for a new request, which needs a new snapshot.
         if matches!(
             result,
@@ -288,21 +291,36 @@ impl<'a> Attempt<'a> {
         ) {
             *turn = Progress::default();
         }
-        self.or_call_off(result).await
+        result
     }
 
     /// Before a final refusal, has the source forget a copy that has no key. It would take the next for its resend.
-    async fn or_call_off<T>(&self, result: Result<T, impl Into<Failure>>) -> Result<T, Failure> {
+    async fn or_call_off<T>(
+        &self,
+        progress: &mut Progress,
+        result: Result<T, impl Into<Failure>>,
+    ) -> Result<T, Failure> {
         let result = result.map_err(Into::into);
         if matches!(&result, Err(Failure::Error(error)) if Refusal::of(error).is_some())
             && self.identity.stored_key().is_none()
             && self.request.kind != CopyKind::Undelete
             && self.registry.context.cluster.view().roster.is_on(FORMAT_7)
+            && !self.shares_its_id(progress)
         {
-            let copy = self.owned.owner.any_copy_id(self.identity).await;
-            call_off(self.registry, &self.request.source, copy).await?;
+            if !progress.has_displaced {
+                let copy = self.owned.owner.any_copy_id(self.identity).await;
+                call_off(self.registry, &self.request.source, copy).await?;
+            }
+            if progress.taken_for == Some(self.signature()) {
+                *progress = Progress::default();
+            }
         }
         result
+    }
+
+    /// Whether `progress` is that of another request with no key, which the source knows by the same id.
+    fn shares_its_id(&self, progress: &Progress) -> bool {
+        matches!(&progress.taken_for, Some((other, None)) if other.source == self.request.source && other != self.request)
     }
 
     /// Has the source lend whatever segments the staged copy has not copied.

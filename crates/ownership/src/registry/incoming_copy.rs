@@ -31,6 +31,8 @@ pub(crate) struct Progress {
     pub staged: StagedCopy,
     /// The request that its snapshot was taken for, with its idempotency key if it has one.
     pub taken_for: Option<(CopyRequest, Option<RequestHash>)>,
+    /// Whether that has taken the place of another request, which may yet be resent.
+    pub has_displaced: bool,
     /// The life of the source that the snapshot is of, and the copy that is held to it. A swap gives later
     /// copies other ids, even if its request is not there to clear this.
     pub life: Option<(LifeId, CopyId)>,

@@ -449,3 +449,46 @@ fn a_copy_that_its_destination_has_refused_leaves_no_deleted_source_for_the_next
         });
     }
 }
+
+#[test]
+fn a_refused_resend_leaves_no_staged_snapshot_for_the_next_copy() {
+    tell(adjust, async |client| {
+        let (copy, stall) = Stalled::begin(client, None).await;
+        drop(stall);
+        sleep(ms(3_000)).await;
+        client.insist(KEY + 1, &copy.name, &upsert(client, [1], 0)).await;
+        assert_eq!(copy.attempt(None, CALM_PATIENCE).await, Attempt::Answered(Answer::Occupied));
+        client.insist(KEY + 2, &copy.name, &remove(1)).await;
+        client.perform(NAME, Operation::Delete).await;
+        let next = serde_json::json!({"copy_from_namespace": {"source_namespace": NAME}});
+        assert_eq!(
+            client
+                .status_of(copy.node, "POST", format!("/v2/namespaces/{}", copy.name), next)
+                .await,
+            404
+        );
+    });
+}
+
+#[test]
+fn the_refusal_of_another_request_costs_an_interrupted_copy_nothing() {
+    tell(adjust, async |client| {
+        let (copy, stall) = Stalled::begin(client, None).await;
+        drop(stall);
+        client.insist(KEY + 1, &copy.name, &upsert(client, [1], 0)).await;
+        let branch = serde_json::json!({"branch_from_namespace": NAME});
+        assert_eq!(
+            client
+                .status_of(copy.node, "POST", format!("/v2/namespaces/{}", copy.name), branch)
+                .await,
+            400
+        );
+        client.insist(KEY + 2, &copy.name, &remove(1)).await;
+        client.perform(NAME, Operation::Delete).await;
+        client.fleet.kill(copy.node);
+        client.fleet.start(copy.node);
+        sleep(ms(8_000)).await;
+        assert_eq!(copy.attempt(None, CALM_PATIENCE).await, Attempt::Answered(Answer::Yes));
+        assert_eq!(copy.read().await, copy.rows);
+    });
+}
