@@ -15,6 +15,10 @@
 
 ## Fix
 
-A longer prefix is erased only if just the same tenants hold both. If its names may be either's, they are spared, and the command exits with 1 and names the prefix to give. That costs one more command for each shared prefix.
+A longer prefix is erased only if one tenant alone holds both. If its names may be either's, they are spared, and the command exits with 1 and names the prefix to give. That costs one more command for each shared prefix.
 
 To go by who may write was considered. It would erase a tenant that has only a read key, and whose rows an admin loads.
+
+## Attempts to break it
+
+A tester had each tenant read the other's prefix once (erase_takes_mutual_reader), and gave the overlap to the outer one (erase_passes_over_outer_overlap). Both now count as doubtful.

@@ -16,3 +16,7 @@ Any present holder made a prefix count as shared on purpose.
 ## Fix
 
 Once a holder has left, only one that may write does. It costs nothing.
+
+## Attempts to break it
+
+A tester got in beside a reader of a longer prefix (narrow_reader_keeps_prefix_open). A prefix that has only readers is now judged by the one around it.

@@ -16,3 +16,7 @@ The handover of a longer prefix was counted only for `inherits`, and for the fir
 ## Fix
 
 It is counted for every heir and both ways of handing over, and an earlier holder closes nothing to a later one. It costs nothing.
+
+## Attempts to break it
+
+The first fix gave an heir another tenant's longer prefix, if its forebear had once read that (heir_takes_tenant_once_read). A tester found that. Now every tenant that had it to itself must have been inherited.

@@ -47,7 +47,7 @@ pub struct PrefixHolder {
     pub prefix: String,
     /// A number for the tenant.
     pub tenant: u64,
-    /// Whether a tenant with a shorter prefix may reach its names.
+    /// Whether it shares names with the tenants that have shorter or longer prefixes.
     pub allows_overlap: bool,
 }
 

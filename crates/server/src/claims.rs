@@ -116,7 +116,7 @@ fn last_holders(claims: &[Claim]) -> Vec<PrefixHolder> {
         holders.extend(last.map(|it| PrefixHolder {
             prefix: it.prefix.clone(),
             tenant: it.tenant.0,
-            allows_overlap: alike.iter().all(|it| !it.is_exclusive),
+            allows_overlap: !it.is_exclusive,
         }));
     }
     holders
@@ -154,6 +154,6 @@ mod tests {
         let claims = keys.map(|key| Claim::parse(&format!("{PREFIXES}{key}")).unwrap());
         let holders =
             last_holders(&claims).into_iter().map(|it| (it.prefix, it.tenant, it.allows_overlap));
-        assert_eq!(Vec::from_iter(holders), [("a.".into(), 2, false), ("b.".into(), 3, true)]);
+        assert_eq!(Vec::from_iter(holders), [("a.".into(), 2, true), ("b.".into(), 3, true)]);
     }
 }

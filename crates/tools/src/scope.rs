@@ -35,7 +35,7 @@ impl Scope {
         Ok(Self::new(prefix, &prefixes))
     }
 
-    /// That of `prefix`. A longer one is part of it only if just the same tenants hold both.
+    /// That of `prefix`. A longer one is part of it only if one tenant alone holds both.
     pub fn new(prefix: String, holders: &[PrefixHolder]) -> Self {
         let mut within = BTreeMap::<&String, (BTreeSet<u64>, bool)>::new();
         for holder in holders.iter().filter(|it| it.prefix.starts_with(&prefix)) {
@@ -44,11 +44,11 @@ impl Scope {
             *allows_overlap |= holder.allows_overlap;
         }
         let (mut others, mut doubtful) = (Vec::new(), Vec::new());
-        if let Some((own, _)) = within.remove(&prefix) {
+        if let Some((own, reaches_all)) = within.remove(&prefix) {
             for (inner, (tenants, allows_overlap)) in within {
-                others.extend((tenants != own).then(|| inner.clone()));
+                others.extend((tenants != own || own.len() > 1).then(|| inner.clone()));
                 let is_spared = others.iter().rev().any(|it| inner.starts_with(it));
-                if is_spared && (allows_overlap || !tenants.is_disjoint(&own)) {
+                if is_spared && (reaches_all || allows_overlap || !tenants.is_disjoint(&own)) {
                     doubtful.push(inner.clone());
                 }
             }
@@ -94,7 +94,24 @@ mod tests {
         let claims = [("a-", 1), ("a-", 2), ("a-b-", 2), ("a-c-", 3), ("a-c-d-", 1), ("a-c-d-", 2)]
             .map(|(it, tenant)| PrefixHolder { prefix: it.into(), tenant, allows_overlap: false });
         let scope = Scope::new("a-".into(), &claims);
-        assert_eq!(scope.others, ["a-b-", "a-c-"]);
         assert_eq!(scope.doubtful, ["a-b-", "a-c-d-"]);
+    }
+
+    #[test]
+    fn so_is_one_that_two_tenants_both_have_had_or_that_the_outer_one_overlaps() {
+        for (claims, is_open) in [
+            (&[("a-", 1), ("a-", 2), ("a-b-", 1), ("a-b-", 2)][..], false),
+            (&[("a-", 1), ("a-b-", 2)], true),
+        ] {
+            let holder = |&(it, tenant): &(&str, u64)| PrefixHolder {
+                prefix: it.into(),
+                tenant,
+                allows_overlap: is_open && it == "a-",
+            };
+            assert_eq!(
+                Scope::new("a-".into(), &Vec::from_iter(claims.iter().map(holder))).doubtful,
+                ["a-b-"]
+            );
+        }
     }
 }

@@ -109,6 +109,7 @@ impl Prefixes {
             };
             for (long, holders) in self.within(short) {
                 if last_holders(holders).any(hands_over)
+                    && last_holders(holders).filter(|(_, it)| it.is_exclusive).all(hands_over)
                     && holders.values().all(|it| !it.is_present)
                 {
                     heirs.push((long.clone(), grant.tenant, most_handovers(holders)));
@@ -156,11 +157,17 @@ impl Prefixes {
 
     /// Whether `prefix` is new to the tenant of `grant`, and its names are those of a tenant that has left.
     fn would_inherit(&self, grant: &Grant, prefix: &str) -> bool {
-        let mut around = beginnings(prefix).filter_map(|it| self.0.get(it));
+        // Those that only read, as a support desk may, keep nothing open for a tenant that has left.
+        let has_only_guests = |holders: &&BTreeMap<Tenant, Terms>| {
+            holders
+                .iter()
+                .all(|(tenant, it)| it.is_present && !it.writes && *tenant != grant.tenant)
+        };
+        let mut around =
+            beginnings(prefix).filter_map(|it| self.0.get(it)).skip_while(has_only_guests);
         let Some(last) = around.next() else { return false };
         let was_shared_with_it = last.values().all(|it| !it.is_exclusive)
             && around.any(|it| it.contains_key(&grant.tenant));
-        // One that only reads, as a support desk may, keeps nothing open for a tenant that has left.
         let is_in_use =
             last.values().any(|it| it.writes) || last_holders(last).all(|(_, it)| it.is_present);
         let is_heir = last_holders(last).any(|(tenant, _)| grant.is_or_inherits(tenant));

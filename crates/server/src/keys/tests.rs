@@ -416,3 +416,23 @@ fn a_handover_by_an_overlap_takes_the_old_tenants_inner_prefixes_too() {
     assert!(!last_reaches(&keys, &[&inner], "a.b.1"));
     assert!(last_reaches(&keys, &[&labs], "a.c.1"));
 }
+
+#[test]
+fn an_heir_gets_no_inner_prefix_that_another_tenant_had_too() {
+    let key = |name, access, prefix| Grant::new(name, access, prefixes(&[prefix])).unwrap();
+    let (keys, labs) = (Keys::new(None, None).unwrap(), key("labs", Access::Write, "a.b."));
+    let heir = key("heir", Access::Write, "a.").inheriting(vec!["old".into()]);
+    let old = [key("old", Access::Write, "a."), key("old", Access::Read, "a.b.")];
+    assert!(last_reaches(&keys, &[&old[0], &old[1], &labs], "a.b.1"));
+    assert!(!last_reaches(&keys, &[&heir], "a.b.1"));
+    assert!(last_reaches(&keys, &[&heir, &labs], "a.b.1"));
+}
+
+#[test]
+fn a_reader_of_a_longer_prefix_keeps_none_of_a_departed_tenants_names_open() {
+    let key = |name, access, prefix| Grant::new(name, access, prefixes(&[prefix])).unwrap();
+    let guest = key("guest", Access::Read, "a.b.").allowing_overlap(true);
+    let keys = Keys::new(None, None).unwrap();
+    assert!(last_reaches(&keys, &[&key("old", Access::Write, "a."), &guest], "a.b.1"));
+    assert!(!last_reaches(&keys, &[&guest, &key("new", Access::Write, "a.b.")], "a.b.1"));
+}
