@@ -16,3 +16,7 @@ pandas stores an evenly spaced index only as a start, a stop and a step, in a no
 ## Fix
 
 A range that has a name, and as many values as the file has rows, is a column. It costs one parse of that note.
+
+## Attempts to break it
+
+A tester sorted such a table with pyarrow, which keeps the note, and the ids were then of other rows. pandas reads that file in the same way, and nothing in it shows the sorting. With `partition_cols`, pandas itself does not save which row had which value.

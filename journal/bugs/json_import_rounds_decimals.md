@@ -16,3 +16,7 @@ Only numbers with no point were checked.
 ## Fix
 
 One check takes both. A number of over 17 digits stops the import, unless they are the nearest float's own, as NumPy's `%.18e` writes them. Up to 17 digits pass, since writers differ in which of them they give for one float.
+
+## Attempts to break it
+
+The first fix refused floats that pandas writes with 15 decimals, whose last digit can be off by one (json_import_refuses_pandas_floats). A tester found that, and that `1e-400` became 0. Both are mended.

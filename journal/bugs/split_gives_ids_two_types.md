@@ -20,3 +20,7 @@ vector if its first row has one of that length. It costs one parse of each id.
 
 Sharing those types with every new namespace was tried first, and undone. A tester found that the import then failed for a new tenant with no
 vectors, or with other ones (split_forces_neighbours_vector).
+
+## Attempts to break it
+
+A tester found that a shared `f16` rounded a new namespace's vectors unasked (split_rounds_vectors_to_f16). That namespace's import now stops until `--schema` gives the type.

@@ -16,3 +16,7 @@ Stop words are not indexed, and a prefix did not count as a word that is dropped
 ## Fix
 
 Such a write gets a 400. That goes for any prefix on such an attribute, since the library does not show its lists of stop words.
+
+## Attempts to break it
+
+A tester found that no prefix finds a word over `max_token_length` either. The manual says that those are not indexed, and only refusing every negated prefix would avoid it.

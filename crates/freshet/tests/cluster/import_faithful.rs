@@ -241,9 +241,10 @@ async fn new_namespaces_get_the_id_and_the_vector_of_the_existing_ones() {
     let other =
         json!({"id": "ABCDEF00-0000-0000-0000-00000000000A", "vector": [0.5, 1.5], "to": "c"});
     let file = save(&folder, "m.json", json!([row("a"), row("b"), other]).to_string());
-    tool(&cluster, &format!("import m {file} --namespace-column to --metric cosine_distance"))
-        .await
-        .ok();
+    let line = |file| format!("import m {file} --namespace-column to --metric cosine_distance");
+    tool(&cluster, &line(file)).await.failed("would round");
+    let file = save(&folder, "b.json", json!([row("a"), row("b")]).to_string());
+    tool(&cluster, &(line(file) + r#" --schema {"vector":"[1]f16"}"#)).await.ok();
     assert_eq!(exported(&cluster, "mb").await.0, exported(&cluster, "ma").await.0);
     assert_eq!(exported(&cluster, "mc").await.1, [other]);
 }
@@ -281,6 +282,7 @@ async fn a_period_of_pandas_is_no_number_unless_it_is_declared() {
     let cluster = Cluster::start(1, &[]).await;
     let line = format!("import m {}", parquet("periods"));
     tool(&cluster, &line).await.failed("period[M]");
+    tool(&cluster, &format!(r#"{line} --schema {{"month":"string"}}"#)).await.failed("period[M]");
     tool(&cluster, &format!("{line} --drop-column month")).await.ok();
     tool(&cluster, &format!(r#"{line} --schema {{"month":"int"}}"#)).await.ok();
 }
@@ -290,10 +292,15 @@ async fn a_long_decimal_is_refused_unless_it_has_a_floats_own_digits() {
     let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
     for (name, form) in [("m.json", r#"{"id":1,"a":N}"#), ("m.csv", "id,b\n1,[N]\n")] {
         let line = |number| format!("import m {}", save(&folder, name, form.replace('N', number)));
-        for number in ["1.000000000000000001", "-12345678901234567.89"] {
+        for number in ["1.000000000000000001", "-12345678901234567.89", "1e-400"] {
             tool(&cluster, &line(number)).await.failed("would round");
         }
-        for number in ["1.000000000000000056e-01", "0.10000000000000001", "0.1000000000000000000"] {
+        for number in [
+            "7666.729999999999564",
+            "1.000000000000000056e-01",
+            "0.10000000000000001",
+            "0.1000000000000000000",
+        ] {
             tool(&cluster, &line(number)).await.ok();
         }
     }

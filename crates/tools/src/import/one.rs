@@ -1,6 +1,6 @@
 //! The import of one namespace's rows, wherever they come from.
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use freshet_model::Name;
 use serde_json::Value;
 use tokio::sync::mpsc;
@@ -99,6 +99,13 @@ impl<'a> Import<'a> {
         let existing = self.typed();
         // What a namespace already says of an attribute is better than a guess from the format.
         implied.retain(|name, _| !existing.contains_key(name));
+        let is_half = |it: &Value| it["type"].as_str().is_some_and(|it| it.ends_with("f16"));
+        if let Some((name, other)) = implied.iter().find(|(_, it)| is_half(it)) {
+            bail!(
+                "`{name}` is {} in the other namespaces, which would round it here: give its type in --schema",
+                other["type"]
+            );
+        }
         let Declared { all, by_user: given } = self.options.declared(existing)?;
         let mut batcher = Batcher::new(ids, self.options.batch_bytes, self.skip);
         let mut settled = implied.clone();

@@ -110,6 +110,7 @@ impl Split {
         });
         self.implied.extend(shared);
         self.existing = existing;
+        self.existing.retain(|name, _| declared.get(name).is_none_or(|it| it["type"].is_null()));
         Ok(())
     }
 

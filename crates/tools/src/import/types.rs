@@ -145,7 +145,21 @@ fn would_be_rounded(number: &str) -> bool {
         return number.len() >= ROUNDED_DIGITS && format!("{:.0}", nearest()) != number;
     }
     let count = digits(number).count();
-    count > FLOAT_DIGITS && digits(&format!("{:.*e}", count - 1, nearest())).ne(digits(number))
+    if count <= FLOAT_DIGITS {
+        return count > 0 && number.contains(['e', 'E']) && nearest() == 0.0;
+    }
+    digits(&format!("{:.*e}", count - 1, nearest())).ne(digits(number))
+        && !is_as_pandas_writes(number, nearest())
+}
+
+/// It works out up to 15 decimals in floats, so the last can be off by one.
+fn is_as_pandas_writes(number: &str, float: f64) -> bool {
+    let Some((whole, decimals)) = number.split_once('.').filter(|it| it.1.len() <= 15) else {
+        return false;
+    };
+    let own = float.abs().fract() * 10f64.powi(decimals.len() as i32);
+    format!("{:.0}", float.trunc()) == whole
+        && decimals.parse().is_ok_and(|it: f64| (it - own).abs() < 1.0)
 }
 
 /// The significant ones.

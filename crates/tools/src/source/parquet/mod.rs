@@ -92,7 +92,9 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
     }
     check_columns(names.iter().map(String::as_str), dropped)?;
     let columns = columns.into_iter().collect::<Result<Vec<_>>>()?;
-    let mut undeclared = columns.iter().filter(|it| !options.by_user.contains_key(&it.name));
+    let mut undeclared = columns
+        .iter()
+        .filter(|it| options.by_user.get(&it.name).is_none_or(|it| it["type"] != "int"));
     undeclared.try_for_each(|it| note.check_is_no_period(&it.name))?;
     for Column { name, wanted, .. } in columns.iter().filter(|column| column.is_cut) {
         let is_text = name == id_column || wanted.as_deref() == Some("string");
