@@ -19,8 +19,6 @@ use crate::context::Context;
 
 /// Between writes that nobody waits for.
 const SPACING: Duration = Duration::from_secs(1);
-/// Once a write has taken this long, acknowledgments wait for the floor. That bounds what can be lost unnoticed.
-const MAX_UNAWAITED: Duration = Duration::from_secs(1);
 /// After a write has failed, in spite of its own retries.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -48,17 +46,6 @@ pub(crate) struct FloorKeeper {
     first_gap: watch::Sender<Position>,
 }
 
-/// What the floor must have before an acknowledgment, besides the tenure's claim and the log that it inherited.
-#[derive(Clone, Copy)]
-pub(crate) enum Needed {
-    /// Every change of the contents and the settings.
-    Settings,
-    /// Every head that has been saved.
-    LatestHead,
-    /// Those, and every entry that has been stored.
-    Everything,
-}
-
 #[derive(Clone, Copy, Default)]
 struct Wanted {
     floor: Option<Floor>,
@@ -74,8 +61,6 @@ struct Wanted {
 struct Progress {
     saved: Option<Floor>,
     failures: u64,
-    /// When the first attempt began that has not been followed by a success.
-    raising_since: Option<Instant>,
     has_gone_back: bool,
 }
 
@@ -107,25 +92,6 @@ impl FloorKeeper {
     /// The last floor which it has saved.
     pub fn saved(&self) -> Option<Floor> {
         self.progress.borrow().saved
-    }
-
-    /// The tenure's last entry that is known to be stored, like all before it.
-    pub fn last_stored(&self) -> Option<Position> {
-        let gap = *self.first_gap.borrow();
-        gap.slot.0.checked_sub(1).map(|slot| gap.epoch.start().advance(slot))
-    }
-
-    /// Waits until the floor has what `needed` names and does not lag, or a write of it has failed.
-    pub async fn reach(&self, needed: Needed) -> Result<(), Error> {
-        let wanted = *self.wanted.borrow();
-        let revision = match needed {
-            Needed::Everything => return self.catch_up().await,
-            Needed::LatestHead => wanted.floor.map_or(0, |floor| floor.revision),
-            Needed::Settings => wanted.for_settings,
-        };
-        let since = self.progress.borrow().raising_since;
-        let lags = since.is_some_and(|since| self.context.host.now() >= since + MAX_UNAWAITED);
-        if lags || self.saved_revision() < Some(revision) { self.catch_up().await } else { Ok(()) }
     }
 
     /// `head` has been saved. Its `change` is not to be shown until the floor has reached it.
@@ -221,16 +187,10 @@ async fn run(
         let wanted = wishes.wait_for(|it| !progress.covers(it.floor)).await.map(|it| it.floor);
         let Ok(Some(floor)) = wanted else { return };
         let is_last = wishes.has_changed().is_err();
-        // Nobody waits for an attempt to begin.
-        report.send_if_modified(|it| {
-            it.raising_since.get_or_insert(host.now());
-            false
-        });
         let on_gone_back = || report.send_modify(|it| it.has_gone_back = true);
         let is_saved =
             Box::pin(known.raise_watching(bucket, &name, floor, on_gone_back)).await.is_ok();
         report.send_modify(|it| {
-            it.raising_since.take_if(|_| is_saved);
             it.saved = if is_saved { Some(floor) } else { it.saved };
             it.failures += u64::from(!is_saved);
         });

@@ -11,7 +11,6 @@
 pub(crate) mod floor_keeper;
 mod head_check;
 mod overlap;
-mod recent_writes;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -24,7 +23,7 @@ use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Aspect, Head};
 use freshet_storage::position::Position;
 
-use self::floor_keeper::{FloorKeeper, Needed};
+use self::floor_keeper::FloorKeeper;
 use self::head_check::{HeadCheck, Owner};
 pub use self::overlap::AskSuccessor;
 use self::overlap::Overlap;
@@ -39,10 +38,10 @@ pub(crate) const PROOF_LIMIT: Duration = Duration::from_secs(10);
 /// What is to be acknowledged.
 #[derive(Clone, Copy)]
 pub(crate) enum Saved {
-    /// A head, or an entry with one key, that is in the bucket like all before it.
+    /// A head that is in the bucket.
     Change,
-    /// The same for an entry with two keys. It `is_checked` if [`Fence::check_store`] passed after its PUTs were sent.
-    Mirrored { previous: Option<Position>, is_checked: bool },
+    /// An entry that is in the bucket like all before it, under two keys if it `is_mirrored`.
+    Entry { position: Position, is_mirrored: bool },
     /// The head that says that the namespace exists, after its first entry has passed as a change.
     Creation,
     /// Nothing new. But the reply may stand for an earlier attempt, which was saved and never confirmed.
@@ -120,32 +119,21 @@ impl Fence {
     /// Shows that any successor will find what was `saved`, and that its loss would be repaired or noticed.
     pub async fn before_acknowledging(&self, saved: Saved) -> Result<(), Error> {
         match saved {
-            Saved::Change => {
-                futures::try_join!(self.prove_unreplaced(), self.confirm_saved(Needed::Everything))
-                    .map(drop)
+            Saved::Change => self.prove_and_confirm().await,
+            Saved::Entry { position, is_mirrored: false } => {
+                self.floor.note_log_end(position.next());
+                self.prove_and_confirm().await
             }
-            Saved::Mirrored { is_checked: true, .. } => self.prove_unreplaced().await,
-            Saved::Mirrored { previous, is_checked: false } => {
-                futures::try_join!(self.prove_unreplaced(), self.check_store(previous)).map(drop)
+            Saved::Entry { position, is_mirrored: true } => {
+                // Before the proof, this could be an entry in place of lost seals. The floor would then
+                // refuse the true head, which records an earlier end.
+                self.prove_unreplaced().await?;
+                self.floor.note_log_end(position.next());
+                self.confirm_saved().await
             }
-            Saved::Creation => self.confirm_saved(Needed::Everything).await,
+            Saved::Creation => self.confirm_saved().await,
             Saved::Earlier { deadline } => Box::pin(self.confirm_earlier(deadline)).await,
         }
-    }
-
-    /// All that an entry with two keys needs of the bucket besides its PUTs. It shows that those which were
-    /// sent before the call did not go to a copy. But for the start of a tenure, it only reads.
-    /// The `previous` entry is the last that was stored before them.
-    pub async fn check_store(&self, previous: Option<Position>) -> Result<(), Error> {
-        let (context, name) = (self.context(), self.replica.name());
-        let recent = context
-            .persist(|| recent_writes::are_there(&context.bucket, name, &self.floor, previous));
-        let ((), are_there) = futures::try_join!(self.confirm_saved(Needed::Settings), recent)?;
-        // The floor's keeper may have met the loss first, and have repaired what was read.
-        if !are_there || self.floor.has_gone_back() {
-            return Err(Box::pin(self.record_loss()).await);
-        }
-        Ok(())
     }
 
     /// Call it before the swap that hands the namespace over to `successor` is first sent.
@@ -180,6 +168,10 @@ impl Fence {
         Err(no_longer_owner())
     }
 
+    async fn prove_and_confirm(&self) -> Result<(), Error> {
+        futures::try_join!(self.prove_unreplaced(), self.confirm_saved()).map(drop)
+    }
+
     /// Shows that an entry which is in the bucket, like all before it, will be replayed by any successor.
     /// Seals alone show that only if the bucket has not lost them. Nor would a lease, since a
     /// successor seals the log before that has run out. Likewise, a successor will read a head that is saved.
@@ -204,12 +196,12 @@ impl Fence {
         cluster.prove_without_lease(self.incarnation, deadline).await
     }
 
-    /// Waits until the floor has what is `needed`, so that its loss would be noticed, and shows that
+    /// Waits until the floor has all that was noted, so that its loss would be noticed, and shows that
     /// it did not go to a copy of the bucket. A tenure's first call also makes sure that no earlier owner
     /// could take an old roster for the latest.
-    async fn confirm_saved(&self, needed: Needed) -> Result<(), Error> {
+    async fn confirm_saved(&self) -> Result<(), Error> {
         let context = self.context();
-        let floor = context.persist(|| self.floor.reach(needed));
+        let floor = context.persist(|| self.floor.catch_up());
         let store = context
             .persist(|| async { context.cluster.is_store_trusted().await.map_err(unreachable) });
         let roster = context.persist(|| async {
@@ -252,9 +244,7 @@ impl Fence {
             self.before_reply(Aspect::Settings, ticket, deadline).await
         };
         let confirmed = async {
-            let needed = if self.is_mirrored() { Needed::LatestHead } else { Needed::Everything };
-            let confirmed =
-                Box::pin(cluster.wait_for_bucket(deadline, self.confirm_saved(needed))).await;
+            let confirmed = Box::pin(cluster.wait_for_bucket(deadline, self.confirm_saved())).await;
             confirmed.and_then(Result::ok).ok_or_else(|| unavailable(NoProof::TimedOut))
         };
         futures::try_join!(unreplaced, confirmed).map(drop)
