@@ -7,11 +7,18 @@
  *   FLOOR_TOO       The floor is put back as well.
  *   WRONG_EVIDENCE  The node is taken to have ended, though it runs.
  *   FROZEN          The processes whose clocks may stand still: a mask in which bit 3 is the node.
+ *   MACHINE         Those on the node's machine, likewise.
+ *   OLD_ROSTER      After the takeover, the node reads the roster and the floor that it last knew: they
+ *                   are put back, or it wakes on a copy. Some peer has seen the eviction.
+ *   SILENT_PEERS    No such peer answers in time.
  *
  * Each BUG_* drops one rule, and must break the property.
  */
 #ifndef FROZEN
 #define FROZEN 15
+#endif
+#ifndef MACHINE
+#define MACHINE 8
 #endif
 #ifndef CHOICES
 #define CHOICES 1   /* How often the node proposes other sponsors. At most two. */
@@ -26,10 +33,26 @@ byte revision, floor, record[CHOICES + 1];          /* The sponsors in each revi
 byte proposed, number[CHOICES], choice[CHOICES];    /* Swaps, which may land at any time or never. */
 byte my_revision, counted;                          /* The node. */
 byte refusing, backers;                             /* The peers. */
-bool has_waited, is_fenced, has_come, came_too_late;
+bool has_waited, is_fenced, has_come, came_too_late, has_peers_word;
 
 /* After the wait, a process whose clock runs has seen the eviction, or has no recent read of the roster. */
 #define FIT(who) (!has_waited || (FROZEN & (who)))
+
+#ifdef BUG_ROLL_CALL_WITHIN_MACHINE
+#define MAY_CALL true
+#else
+#define MAY_CALL (SIZE(counted & MACHINE) < 2)
+#endif
+#ifdef OLD_ROSTER
+#define IS_LISTED (is_member || is_fenced)
+#else
+#define IS_LISTED is_member
+#endif
+#if defined(BUG_CLEAR_WITHOUT_PEERS) || defined(SILENT_PEERS)
+#define IS_CLEARED true
+#else
+#define IS_CLEARED has_peers_word
+#endif
 
 active proctype query() { d_step { has_come = true; came_too_late = is_fenced } }
 
@@ -41,8 +64,9 @@ active proctype node() {
        select (set : 0 .. 7);
        number[proposed] = my_revision + 1; choice[proposed] = set; proposed++;
        counted = counted & set; set = 0 }
-  :: d_step { has_come && FIT(NODE) && SIZE(counted & backers) >= 2 -> assert(!came_too_late) }
-  :: d_step { has_come && is_member -> assert(!came_too_late) }
+  :: d_step { has_come && FIT(NODE) && MAY_CALL && SIZE(counted & backers) >= 2 -> assert(!came_too_late) }
+  :: d_step { has_come && !is_fenced -> has_peers_word = true }
+  :: d_step { has_come && IS_LISTED && IS_CLEARED -> assert(!came_too_late) }
   od
 }
 

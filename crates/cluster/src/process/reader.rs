@@ -35,7 +35,7 @@ fn is_leased(shared: &Shared, state: &State, now: Instant) -> bool {
 async fn renew(shared: Arc<Shared>, sent: Instant, needs_floor: bool) {
     if needs_floor {
         let (is_sound, lacks_floor) =
-            futures::join!(read(&shared), roster_floor::read(&shared, sent));
+            futures::join!(read(&shared), roster_floor::clear(&shared, sent));
         // A process from before an adoption must leave the new cluster's floor alone.
         if is_sound && matches!(lacks_floor, Ok(true)) {
             roster_floor::replace(&shared).await;

@@ -3,7 +3,7 @@
 //! A node may sleep through its eviction, and through somebody putting an older roster back. It then
 //! reads the very roster that it last knew, and may have no peer left to tell it better. So an owner
 //! acknowledges no change until the floor has the version under which it took its namespace, and a
-//! proof needs a *clearance* beside it: a read of the floor that shows no version that we lack.
+//! proof needs a *clearance* beside it: neither the floor nor [a peer](super::peer_versions) shows a version that we lack.
 //!
 //! Nobody swaps the roster without reading the floor first. An old roster that was built on would catch
 //! up with the floor, and would then pass for the latest.
@@ -25,6 +25,7 @@ use freshet_format::envelope::{self, Stored};
 use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
+use super::peer_versions;
 use super::state::Shared;
 use crate::{ROSTER_FLOOR_KEY, ROSTER_KEY, Roster, RosterVersion};
 
@@ -56,8 +57,19 @@ fn usable(object: Option<&Object>, roster: &Roster, seen: RosterVersion) -> Opti
     (floor.cluster == roster.cluster_id() && floor.version >= seen).then_some(floor)
 }
 
-/// One read, which is `sent` beside a read of the roster. Says whether the floor needs [`replace`].
-pub(super) async fn read(shared: &Shared, sent: Instant) -> Result<bool, Unreachable> {
+/// Tries for a clearance, beside a read of the roster that is `sent` now. Says whether the floor needs [`replace`].
+pub(super) async fn clear(shared: &Shared, sent: Instant) -> Result<bool, Unreachable> {
+    let (floor, of_peers) = peer_versions::ask_beside(shared, read(shared)).await;
+    let floor = floor?;
+    match floor.max(of_peers) {
+        Some(version) if version > shared.view.load().roster.version => shared.hear_of(version),
+        _ => shared.clear(&mut shared.lock().0, sent),
+    }
+    Ok(floor.is_none())
+}
+
+/// One read, which gives the version of a usable floor. If that is ahead, we have then heard of it.
+pub(super) async fn read(shared: &Shared) -> Result<Option<RosterVersion>, Unreachable> {
     let seen = shared.lock().0.floor;
     let object = shared.bucket.get_once(ROSTER_FLOOR_KEY).await?;
     let view = shared.view.load_full();
@@ -69,22 +81,18 @@ pub(super) async fn read(shared: &Shared, sent: Instant) -> Result<bool, Unreach
     if !is_same {
         state.freshness.on_blind_spot();
     }
-    match floor {
-        Some(RosterFloor { version, .. }) if version > view.roster.version => {
-            drop(state);
-            shared.hear_of(version);
-        }
-        _ => {
-            state.floor = floor.as_ref().map_or(state.floor, |it| it.version.max(state.floor));
-            shared.clear(&mut state, sent);
-        }
+    let Some(RosterFloor { version, .. }) = floor else { return Ok(None) };
+    if version <= view.roster.version {
+        state.floor = state.floor.max(version);
     }
-    Ok(floor.is_none())
+    drop(state);
+    shared.hear_of(version);
+    Ok(Some(version))
 }
 
 /// Reads the floor for a swap of the roster that may follow soon.
 pub(super) async fn look_ahead(shared: Arc<Shared>, sent: Instant) {
-    if read(&shared, sent).await.is_ok() {
+    if read(&shared).await.is_ok() {
         shared.lock().0.floor_serves_until = sent + LOOK_AHEAD_INTERVAL * 2;
     }
 }
@@ -95,7 +103,7 @@ pub(super) async fn read_for_swap(shared: &Shared) -> Result<(), Unreachable> {
         let (state, now) = shared.lock();
         (state.floor_serves_until, now)
     };
-    if now < serves_until { Ok(()) } else { read(shared, now).await.map(drop) }
+    if now < serves_until { Ok(()) } else { read(shared).await.map(drop) }
 }
 
 /// Whether the roster in `bucket` is older than its floor, so that no process would start on it.

@@ -71,6 +71,52 @@ fn a_deposed_owner_does_not_raise_the_floor_for_an_entry_in_place_of_lost_seals(
     });
 }
 
+/// The successor reads the floor before the owner's swap lands, and the log after the entry is lost.
+fn lose_an_entry_amid_a_takeover(is_owners_floor_first: bool) {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        plan.indexers = 0;
+        let client = &Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        let (owner, other) = create(client).await;
+        sleep(ms(5_000)).await;
+        let mut held = [owner, other].map(|it| world.hold_floor_swaps(it, FLOOR));
+        held.rotate_left(usize::from(!is_owners_floor_first));
+        let takeover = async {
+            sleep(ms(700)).await;
+            let _unaware = world.cut(Place::Roster, Place::Process(owner));
+            let _alone = world.sever(Place::Process(owner), Place::Processes);
+            let _kept_out = world.refuse_roster_swaps(owner);
+            assert!(world.storage.read(&slot(NAME, 1, 1)).is_some());
+            world.storage.overwrite(&slot(NAME, 1, 1), None);
+            world.evict(owner);
+            sleep(ms(500)).await;
+            let before = client.attempt(other, NAME, &READ, None, ms(5_000)).await;
+            assert!(is_answered(&before), "{before:?}");
+            for hold in held {
+                drop(hold);
+                sleep(ms(3_000)).await;
+            }
+            client.attempt(other, NAME, &READ, None, ms(5_000)).await == before
+        };
+        let removal = remove(2);
+        let write = client.attempt(owner, NAME, &removal, None, ms(20_000));
+        let (attempt, is_unnoticed) = tokio::join!(write, takeover);
+        assert!(!(is_answered(&attempt) && is_unnoticed), "an acknowledged write is gone");
+    });
+    told.unwrap();
+}
+
+#[test]
+fn an_entry_is_not_acknowledged_on_the_floor_of_a_successor_that_missed_it() {
+    lose_an_entry_amid_a_takeover(false);
+}
+
+#[test]
+fn a_successor_reports_a_lost_entry_that_the_floor_came_to_mention_after_its_claim() {
+    lose_an_entry_amid_a_takeover(true);
+}
+
 #[test]
 fn while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on() {
     // The longer one outlasts the owner's patience.
