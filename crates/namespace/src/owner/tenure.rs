@@ -111,9 +111,11 @@ impl Tenure {
         saved.head.convert_spares();
         let issued = state.tail_receipts().map(|receipt| receipt.issued);
         let age = issued.fold(saved.head.age, Ord::max);
-        let floor =
-            FloorKeeper::start(context.clone(), replica.name().clone(), saved.head.epoch, floor);
         let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
+        let mirrored_end = Some(end)
+            .filter(|it| state.documents.existing().is_ok() && saved.head.mirrors(it.epoch));
+        let (name, epoch) = (replica.name().clone(), saved.head.epoch);
+        let floor = FloorKeeper::start(context.clone(), name, epoch, floor, mirrored_end);
         // The head may be what is damaged, and a floor would then refuse the one that repairs it.
         if state.documents.existing().is_ok() {
             floor.note_head(&saved.head, saved.head.ahead_of_floor);

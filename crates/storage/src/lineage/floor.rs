@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::errors::{unavailable, unreachable, unreadable};
 use crate::head::claims::Stamp;
 use crate::head::{Head, SavedHead};
+use crate::log::lost_entry;
 use crate::paths;
 use crate::position::{Epoch, Position, Slot};
 
@@ -67,6 +68,8 @@ pub struct SavedFloor {
     has_gone_back: bool,
     /// The start of the epoch whose owner raises it, if one does.
     own_start: Option<Position>,
+    /// Where that owner found the earlier owners' log to end, if they tell the floor only of entries that count.
+    inherited_end: Option<Position>,
 }
 
 impl Floor {
@@ -178,6 +181,16 @@ impl SavedFloor {
         Self { own_start: Some(epoch.start()), ..Self::default() }
     }
 
+    /// From now on, a floor that mentions an earlier owner's entry at `end` or beyond is damage, and is left as it is.
+    pub fn note_inherited_end(&mut self, end: Option<Position>) {
+        self.inherited_end = end;
+    }
+
+    /// Whether the floor has a later claim than `ours`.
+    pub fn has_overtaken(&self, ours: Floor) -> bool {
+        self.floor.is_some_and(|it| it.revision > ours.revision && it.claim != ours.claim)
+    }
+
     /// Makes the bucket's floor cover `wanted`. A damaged one is replaced. Further calls need no read,
     /// unless a swap is lost.
     pub async fn raise(
@@ -210,6 +223,9 @@ impl SavedFloor {
                 return Ok(());
             }
             let ours = self.floor.filter(|floor| !self.is_of_other_history(*floor, wanted));
+            if let Some(end) = ours.and_then(|floor| self.missed_entry(floor)) {
+                return Err(lost_entry(name, end, true));
+            }
             let floor = ours.map_or(wanted, |floor| floor.merged(wanted));
             match bucket.swap(&key, self.tag.as_ref(), floor.encode(name)).await {
                 Swapped::Saved(tag) => {
@@ -224,6 +240,13 @@ impl SavedFloor {
             }
         }
         Err(unavailable("the floor keeps changing"))
+    }
+
+    /// The first entry that `found` mentions and our claim did not find. A replaced owner's last swap may land
+    /// after the claim has read the floor.
+    fn missed_entry(&self, found: Floor) -> Option<Position> {
+        let is_earlier_entry = found.applied.slot.0 > 0 && Some(found.applied) < self.own_start;
+        self.inherited_end.filter(|end| is_earlier_entry && *end < found.applied)
     }
 
     /// Whether `found` passes for an earlier floor, but no earlier owner can have written it. Merging would

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use freshet_host::{Instant, Task};
 use freshet_model::{Error, Name};
-use freshet_storage::errors::unavailable;
+use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::head::{Aspect, Head};
 use freshet_storage::lineage::floor::{Floor, SavedFloor};
 use freshet_storage::position::{Epoch, Position};
 use tokio::sync::watch;
 
 use crate::context::Context;
+use crate::failure::unsettled;
 
 /// Between writes that nobody waits for.
 const SPACING: Duration = Duration::from_secs(1);
@@ -62,6 +63,7 @@ struct Progress {
     saved: Option<Floor>,
     failures: u64,
     has_gone_back: bool,
+    is_overtaken: bool,
 }
 
 impl Progress {
@@ -71,11 +73,17 @@ impl Progress {
 }
 
 impl FloorKeeper {
-    /// Writes nothing until it is told of a head.
-    pub fn start(context: Arc<Context>, name: Name, epoch: Epoch, first: FirstFloor) -> Self {
+    /// Writes nothing until it is told of a head. For `inherited_end`, see [`SavedFloor::note_inherited_end`].
+    pub fn start(
+        context: Arc<Context>,
+        name: Name,
+        epoch: Epoch,
+        first: FirstFloor,
+        inherited_end: Option<Position>,
+    ) -> Self {
         let ((wanted, wishes), (report, progress)) =
             (watch::channel(Wanted::default()), watch::channel(Progress::default()));
-        context.host.detach(run(context.clone(), name, first, wishes, report));
+        context.host.detach(run(context.clone(), name, first, inherited_end, wishes, report));
         Self { context, wanted, progress, first_gap: watch::Sender::new(epoch.start()) }
     }
 
@@ -168,6 +176,19 @@ impl FloorKeeper {
         found.raise(&self.context.bucket, name, floor).await
     }
 
+    /// Whether a later owner's floor was met. That covers any entry of ours, even one that its claim missed.
+    pub fn is_overtaken(&self) -> bool {
+        self.progress.borrow().is_overtaken
+    }
+
+    /// Returns if the floor shows that the claim missed an entry. The tenure must then end, and the next
+    /// claim reports that.
+    pub async fn await_damage(&self) -> Error {
+        // Nothing else ends the task while this handle lives.
+        self.wanted.closed().await;
+        unsettled()
+    }
+
     /// See [`SavedFloor::raise_watching`].
     pub fn has_gone_back(&self) -> bool {
         self.progress.borrow().has_gone_back
@@ -178,20 +199,26 @@ async fn run(
     context: Arc<Context>,
     name: Name,
     first: FirstFloor,
+    inherited_end: Option<Position>,
     mut wishes: watch::Receiver<Wanted>,
     report: watch::Sender<Progress>,
 ) {
     let (Context { host, bucket, .. }, mut known) = (&*context, first.0.await);
+    known.note_inherited_end(inherited_end);
     loop {
         let progress = *report.borrow();
         let wanted = wishes.wait_for(|it| !progress.covers(it.floor)).await.map(|it| it.floor);
         let Ok(Some(floor)) = wanted else { return };
         let is_last = wishes.has_changed().is_err();
         let on_gone_back = || report.send_modify(|it| it.has_gone_back = true);
-        let is_saved =
-            Box::pin(known.raise_watching(bucket, &name, floor, on_gone_back)).await.is_ok();
+        let raised = Box::pin(known.raise_watching(bucket, &name, floor, on_gone_back)).await;
+        if let Err(error @ Error::Damaged(_)) = &raised {
+            return report_damage(&name, error);
+        }
+        let is_saved = raised.is_ok();
         report.send_modify(|it| {
             it.saved = if is_saved { Some(floor) } else { it.saved };
+            it.is_overtaken |= known.has_overtaken(floor);
             it.failures += u64::from(!is_saved);
         });
         if !is_saved {

@@ -129,7 +129,8 @@ impl Fence {
                 // refuse the true head, which records an earlier end.
                 self.prove_unreplaced().await?;
                 self.floor.note_log_end(position.next());
-                self.confirm_saved().await
+                self.confirm_saved().await?;
+                if self.floor.is_overtaken() { Err(unsettled()) } else { Ok(()) }
             }
             Saved::Creation => self.confirm_saved().await,
             Saved::Earlier { deadline } => Box::pin(self.confirm_earlier(deadline)).await,

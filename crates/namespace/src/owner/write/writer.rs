@@ -95,6 +95,7 @@ impl Writer {
                 biased;
                 Err(error) = commit::run(&tenure, &collector, receiver, forget_applied) => error,
                 Err(error) = group_commit::run(&tenure, &group_commit, submissions, sender) => error,
+                error = tenure.floor.await_damage() => error,
             }
         });
         writer

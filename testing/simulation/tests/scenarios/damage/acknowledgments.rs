@@ -97,12 +97,13 @@ fn lose_an_entry_amid_a_takeover(is_owners_floor_first: bool) {
                 drop(hold);
                 sleep(ms(3_000)).await;
             }
-            client.attempt(other, NAME, &READ, None, ms(5_000)).await == before
+            let path = format!("/v2/namespaces/{NAME}/query");
+            client.status_of(other, "POST", path, json!({"top_k": 1})).await
         };
         let removal = remove(2);
         let write = client.attempt(owner, NAME, &removal, None, ms(20_000));
-        let (attempt, is_unnoticed) = tokio::join!(write, takeover);
-        assert!(!(is_answered(&attempt) && is_unnoticed), "an acknowledged write is gone");
+        let (attempt, status) = tokio::join!(write, takeover);
+        assert!(!is_answered(&attempt) || status == 500, "an acknowledged write is gone");
     });
     told.unwrap();
 }
