@@ -44,7 +44,7 @@ use crate::state::{Live, State, TailEntry};
 /// Each makes 70 to 90 reads, and the store's limit on requests must be left to the writes.
 /// Enough are in flight to keep that spacing when each takes two round trips.
 const PACE: Pace =
-    Pace { spacing: Duration::from_millis(100), back_off: Duration::ZERO, max_in_flight: 8 };
+    Pace { spacing: Duration::from_millis(110), back_off: Duration::ZERO, max_in_flight: 8 };
 /// With more in doubt, a follower should catch up rather than judge them all for each query.
 /// So no answer rests on a peek that was cut short.
 const MAX_ENTRIES_IN_DOUBT: usize = MAX_PEEKED_ENTRIES;
