@@ -46,6 +46,8 @@ const MIN_PAUSE: Duration = Duration::from_millis(100);
 /// or more, no query lasts as long. The least time comes out of the minute that every deadline adds.
 const SPARED_ONE_IN: u32 = 10;
 const MIN_TIME_SPARED: Duration = Duration::from_secs(20);
+/// A hedged PUT could bring back a marker that was deleted sooner, and a sweep would then have to remove it.
+const MIN_MARKER_AGE: Duration = Duration::from_secs(1);
 
 /// Deletes what one owner has replaced or abandoned, and keeps its marker.
 pub struct Collector {
@@ -64,6 +66,7 @@ pub struct Collector {
 #[derive(Default)]
 struct Ledger {
     marker: Option<ObjectId>,
+    marker_stays_until: Instant,
     /// With the time from which each may be deleted.
     garbage: BTreeSet<(Instant, Garbage)>,
     /// The segments among it that are overdue because of queries, with the time when that must end.
@@ -292,7 +295,9 @@ impl Collector {
         let _marking = self.marking.lock().await;
         if self.marker().is_none() {
             let marker = self.put_own_marker().await?;
-            self.ledger.lock().marker = Some(marker);
+            let mut ledger = self.ledger.lock();
+            ledger.marker = Some(marker);
+            ledger.marker_stays_until = self.tenure.context.host.now() + MIN_MARKER_AGE;
             self.changed.notify_one();
         }
         Ok(())
@@ -393,6 +398,13 @@ async fn run(collector: Arc<Collector>) {
                 due.min(host.now() + grace) + (grace / DELETIONS_PER_GRACE).max(MIN_PAUSE),
             )
             .await;
+            continue;
+        }
+        let stays_until = collector.ledger.lock().marker_stays_until;
+        if ending.is_none() && host.now() < stays_until {
+            let _ = host
+                .until(stays_until.min(host.now() + grace.max(MIN_PAUSE)), tenure.ended())
+                .await;
             continue;
         }
         if let Some((marker, purge_due)) = collector.take_needless_marker().await {
