@@ -98,21 +98,20 @@ async fn is_stale_on_a_copy(client: &Client, owner: usize, absence: Absence) -> 
 }
 
 #[test]
-#[should_panic(expected = "known bug stale_query_during_inquiry")]
 fn a_node_that_wakes_on_a_copy_answers_no_query_from_it() {
     tell_of_absences(2, async |client, owner, absence| {
-        let is_stale = is_stale_on_a_copy(client, owner, absence).await;
-        assert!(!is_stale, "known bug stale_query_during_inquiry");
+        assert!(!is_stale_on_a_copy(client, owner, absence).await);
     });
 }
 
-/// A node that was frozen together with its clock does not know that it was absent.
+/// It sees just what it would on the original, had its peer died when it fell asleep.
 #[test]
-fn a_node_that_knows_of_its_absence_answers_no_query_from_a_copy() {
+#[should_panic(expected = "known bug stale_query_during_inquiry")]
+fn a_node_that_wakes_on_a_copy_and_reaches_no_peer_answers_no_query_from_it() {
     tell_of_absences(2, async |client, owner, absence| {
-        if !matches!(absence, Absence::Frozen) {
-            assert!(!is_stale_on_a_copy(client, owner, absence).await);
-        }
+        let _alone = client.fleet.world.sever(Place::Process(owner), Place::Processes);
+        let is_stale = is_stale_on_a_copy(client, owner, absence).await;
+        assert!(!is_stale, "known bug stale_query_during_inquiry");
     });
 }
 

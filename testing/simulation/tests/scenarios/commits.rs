@@ -106,11 +106,10 @@ fn no_write_is_acknowledged_on_a_copy_that_only_its_resent_puts_reach() {
 }
 
 #[test]
-#[should_panic(expected = "known bug endpoint_leads_to_copy")]
 fn no_write_is_acknowledged_on_a_copy_that_its_puts_reach_after_the_read_of_the_pulse() {
     tell(with_sponsors, async |client| {
         let is_lost = switch_amid_a_write(client, |it| client.fleet.world.hold_appends(it)).await;
-        assert!(!is_lost, "known bug endpoint_leads_to_copy");
+        assert!(!is_lost);
     });
 }
 

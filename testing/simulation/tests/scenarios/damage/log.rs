@@ -309,10 +309,8 @@ fn the_loss_of_both_keys_of_an_entry_is_noticed_once_the_floor_has_followed() {
 }
 
 #[test]
-#[should_panic(expected = "known bug lost_last_entry")]
-fn the_loss_of_both_keys_of_an_entry_is_noticed_if_its_owner_died_before_the_floor_followed() {
-    let rows = rows_without_the_last_entry(|_| {}, ms(0));
-    assert!(rows == Err(500), "known bug lost_last_entry: {rows:?}");
+fn the_loss_of_both_keys_of_an_entry_is_noticed_if_its_owner_died_as_it_acknowledged_it() {
+    assert_eq!(rows_without_the_last_entry(|_| {}, ms(0)), Err(500));
 }
 
 /// The bucket is then exactly what it would be had the owner died before it sent the entry.
