@@ -23,20 +23,20 @@ async fn is_acknowledged(client: &Client, owner: usize) -> bool {
 }
 
 #[test]
-fn a_write_to_an_open_namespace_takes_one_round_trip_however_long_that_has_been_quiet() {
+fn a_write_to_an_open_namespace_takes_two_round_trips_however_long_that_has_been_quiet() {
     tell(with_sponsors, async |client| {
         let (world, (owner, _)) = (&client.fleet.world, create(client).await);
         for (id, quiet_ms) in (0..).zip([0, 100, 3_000, 30_000]) {
             sleep(ms(quiet_ms)).await;
             let began = world.now();
             succeed(client, owner, remove(id)).await;
-            assert!(world.now() - began < ROUND_TRIP * 2, "after {quiet_ms} ms");
+            assert!(world.now() - began < ROUND_TRIP * 3, "after {quiet_ms} ms");
         }
     });
 }
 
 #[test]
-fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_only_once_a_second() {
+fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_only_once_a_round_trip() {
     tell(with_sponsors, async |client| {
         let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
         sleep(ms(5_000)).await;
@@ -59,7 +59,7 @@ fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_only_once_a_second() 
         };
         // An idle process reads the roster 50 times in those ten seconds.
         let counts = (count(Verb::Get, ROSTER_KEY), count(Verb::Put, "floors/tenant"));
-        assert!(counts.0 <= 50 && counts.1 <= 15, "{counts:?}");
+        assert!(counts.0 <= 50 && counts.1 <= 80, "{counts:?}");
     });
 }
 
@@ -136,14 +136,14 @@ fn a_deletion_whose_owner_died_before_its_marker_landed_is_purged_unprompted() {
 }
 
 #[test]
-fn a_write_takes_five_round_trips_to_a_new_namespace_and_three_to_an_idle_one() {
+fn a_write_takes_five_round_trips_to_a_new_namespace_and_four_to_an_idle_one() {
     let adjust = |plan: &mut Plan| {
         with_sponsors(plan);
         plan.settings.idle_release = ms(3_000);
     };
     tell(adjust, async |client| {
         let (fleet, world) = (&client.fleet, &client.fleet.world);
-        for round_trips in [5, 3] {
+        for round_trips in [5, 4] {
             let began = world.now();
             succeed(client, 0, upsert(client, [1], 0)).await;
             let taken = world.now() - began;

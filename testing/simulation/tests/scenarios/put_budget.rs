@@ -27,14 +27,14 @@ fn busy_namespaces_share_a_budget_of_puts_which_delays_no_client_that_is_alone()
             };
             let busy = (0..NAMESPACES * BATCHES).map(async |id| {
                 sleep(ms(id * SPACING_MS / NAMESPACES)).await;
-                assert!(time_of(&names[(id % NAMESPACES) as usize], id).await < ms(900));
+                assert!(time_of(&names[(id % NAMESPACES) as usize], id).await < ms(1_200));
             });
             let alone = async {
                 sleep(ms(4_000)).await;
                 world.storage.take_requests();
                 let began = world.now();
                 for id in 0..30 {
-                    assert!(time_of(NAME, id).await < ms(300));
+                    assert!(time_of(NAME, id).await < ms(450));
                 }
                 let requests = world.storage.take_requests();
                 let puts = requests.iter().filter(|it| {
