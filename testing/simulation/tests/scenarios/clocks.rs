@@ -186,7 +186,13 @@ fn an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_t
         let attempts = join_all(routers.map(|it| client.send_abandoned(it, NAME, &write, None)));
         let (held, ()) = tokio::join!(attempts, meanwhile);
         assert_eq!(held, vec![Attempt::Refused(503); 5]);
-        succeed(client, router, upsert(client, [2], 0)).await;
+        // A router that learns of its freeze only while it holds the next write must refuse that too.
+        let last_pause = || fleet.cluster(router).unwrap().last_pause();
+        let (before, next) = (last_pause(), upsert(client, [2], 0));
+        match client.try_once(router, NAME, next.clone(), CALM_PATIENCE).await {
+            Attempt::Refused(503) if last_pause() != before => succeed(client, router, next).await,
+            attempt => assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}"),
+        }
     });
 }
 

@@ -423,7 +423,8 @@ fn the_first_states_are_kept_though_their_owner_dies_before_the_head_says_that_t
         async |client| {
             let (fleet, world) = (&client.fleet, &client.fleet.world);
             let held = Vec::from_iter(fleet.addresses().map(|it| world.hold_creations(it)));
-            client.perform(NAME, upsert(client, 0..3, 0)).await;
+            // A resend would wait for the head that is held.
+            succeed(client, client.any_node(), upsert(client, 0..3, 0)).await;
             let (owner, created_at) =
                 (fleet.holders(NAME)[0], metadata(client).await["created_at"].clone());
             let (stamp, rows) = look(client).await;
