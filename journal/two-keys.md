@@ -51,7 +51,7 @@ It costs a second PUT of every entry's bytes, twice the GETs in a replay, and on
 
 ## What is given back
 
-Each needs a broken assumption, and keeps a test that is expected to fail.
+Each needs a broken assumption, but loses data. So [a commit waits for the floor again](bugs/lost_last_entry.md), and checks the store beside that. The two keys stay.
 
 - [Both keys of the last entry are lost](bugs/lost_last_entry.md), and its owner died before the floor followed.
 - [The endpoint is switched to a copy](bugs/endpoint_leads_to_copy.md) after the read of the pulse has arrived, and before either PUT has.

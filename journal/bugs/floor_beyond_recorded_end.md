@@ -15,4 +15,4 @@ The owner told its floor of an entry as soon as that was stored. The floor then 
 
 ## Fix
 
-An entry with two keys waits for no floor, so the floor now hears of it only after its proof. An entry with one key keeps the old order, which saves it a third round trip.
+The floor now hears of an entry with two keys only after its proof. An entry with one key keeps the old order, which saves it a third round trip.

@@ -1,9 +1,9 @@
-# The loss of a log's last entry went unreported, even by `verify`
+# The loss of a log's last entries goes unreported if their floor is lost or put back too
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `writes_are_not_acknowledged_for_long_while_the_floor_cannot_follow_them`, `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_follower_notices_a_run_of_lost_entries`, `even_if_they_were_written_and_lost_just_after_its_last_probe`, `a_follower_notices_the_loss_of_a_successors_first_entries` in `testing/simulation/tests/scenarios/damage/followers.rs`
-- **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that: `the_loss_of_an_entry_together_with_every_object_that_mentions_it_is_noticed`. Since commits [no longer wait for the floor](../two-keys.md), an entry's two keys are all that mentions it until the floor follows. That concerns about a second of writes, or two if the floor cannot be saved: `the_loss_of_both_keys_of_an_entry_is_noticed_if_its_owner_died_before_the_floor_followed`.
+- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it`, `the_loss_of_both_keys_of_an_entry_is_noticed_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `writes_are_not_acknowledged_for_long_while_the_floor_cannot_follow_them`, `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions`, `an_entry_is_not_acknowledged_on_the_floor_of_a_successor_that_missed_it`, `a_successor_reports_a_lost_entry_that_the_floor_came_to_mention_after_its_claim` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_follower_notices_a_run_of_lost_entries`, `even_if_they_were_written_and_lost_just_after_its_last_probe`, `a_follower_notices_the_loss_of_a_successors_first_entries` in `testing/simulation/tests/scenarios/damage/followers.rs`
+- **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that: `the_loss_of_an_entry_together_with_every_object_that_mentions_it_is_noticed`. If both keys are lost amid a takeover, before the floor has landed, the successor can answer queries without the entry until its own first swap of the floor reports the loss.
 
 ## How it showed
 
@@ -34,12 +34,18 @@ With 250 ms, a query took 639 ms during a takeover, where another test allows 50
 
 The case that first showed the bug passes on a development build.
 
-Once commits no longer waited for the floor, an independent tester refused its PUTs, and 20 s of acknowledged writes were lost unnoticed. Acknowledgments now wait once a write of the floor has taken a second.
-That bounds the loss, and slows writes on a store that is so slow. It does not end it: that would take a third PUT for each entry, or a second round trip. Neither was tried.
+Once commits no longer waited for the floor, an independent tester refused its PUTs, and 20 s of acknowledged writes were lost unnoticed. A first fix made acknowledgments wait once a write of the floor had taken a second, which still lost two seconds of writes.
+
+Now every entry waits for the floor again, after its proof. A tiny third object *beside* the two PUTs cannot take its place. If the owner dies when only that has landed, the bucket is just what it would be had both keys been lost, so a plain crash would be reported as damage.
+`FLOOR_BESIDE_PUTS` in [the model](../../model/README.md#the-floor) shows that.
+
+The wait alone left two holes, when both keys are lost during a takeover while the floor's swap is on its way. The owner took its successor's floor for its own, and the successor raised a floor that had come to mention the entry.
+Now the first gives an unknown outcome, and the second ends the tenure, so that the next claim reports it. Both tests failed without that.
+The successor's queries do not wait for its first swap, since a takeover must serve them while floors cannot be written.
 
 ## Cost
 
-A write takes two round trips where it took one, and up to three if an earlier swap of the floor is under way. Google's store takes one write a second to a key, so there a write that closely follows another
+A write takes two round trips where it took one, and up to three if an earlier swap of the floor is under way. With two keys and no sponsors it takes one more, since the read of the roster must come first. Google's store takes one write a second to a key, so there a write that closely follows another
 waits about two seconds more, as [simulated below](#attempts-to-break-it).
 
 Measured with one node and no indexer, on an emulated bucket at 100-200 ms and a busy machine, in one run each. Before is a release build of `2ccaaba`, and after is a development build with the fix.
@@ -59,7 +65,7 @@ Requests are those of the whole run, the node's five idle reads a second include
 So a lone write makes about 12 more GETs, and a namespace that is written without pause about 5.5 more PUTs and 100 more GETs a second. Most of those GETs are of the roster, which a node
 reads at most 100 times a second for all its writes and queries. The log takes as many entries a second as before.
 
-A follower probes only while its owner is slow or away. Each probe then makes about 70 reads, and a query waits up to 90 ms for the next. A probe follows at once when none is under way,
+A follower probes only while its owner is slow or away. Each probe then makes about 70 reads, and a query waits up to 110 ms for the next. A probe follows at once when none is under way,
 so a bucket that is faster than that gets more reads. These figures are from the simulation, with round trips of about 100 ms:
 
 | A busy follower that probes | A look served for a second: `--lease 0`; `--lease 1s` | Now: `--lease 0`; `--lease 1s` |

@@ -1,9 +1,9 @@
-# A node that wakes on a copy of the bucket answers stale queries until a peer has told it
+# A node that wakes on a copy of the bucket answers stale queries while it reaches no peer
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_node_that_knows_of_its_absence_answers_no_query_from_a_copy` and, for what is left, `a_node_that_wakes_on_a_copy_answers_no_query_from_it` in `testing/simulation/tests/scenarios/absences.rs`
-- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was frozen together with its clock, it may answer queries from that copy between waking and hearing from a peer. So may a node that was cut off from both the bucket and its peers, or was paused and is not told within two seconds, or was paused again before it had been told. Stop every process before changing where an endpoint leads. `a_node_that_wakes_on_a_copy_answers_no_query_from_it` is expected to fail.
+- **Test:** `a_node_that_wakes_on_a_copy_answers_no_query_from_it` in `testing/simulation/tests/scenarios/absences.rs`
+- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was paused or cut off, and none of the three peers that it asks both has seen its eviction and answers within half a second, it may answer queries from that copy. Stop every process before changing where an endpoint leads. `a_node_that_wakes_on_a_copy_and_reaches_no_peer_answers_no_query_from_it` is expected to fail.
 
 ## How it showed
 
@@ -19,20 +19,20 @@ After a pause a node asks its peers about the store, and only changes waited for
 After a pause that left a gap in its reads of the roster, a process takes no proof from them while an inquiry is due or under way, for two seconds at most. A query that has a proof does no more work than before.
 A bucket that only refuses writes holds up no query beyond that. Nor do the questions that are repeated while nobody has vouched.
 
-The first test was seen to fail without the fix, for a paused node with a lease.
+That left a node that was frozen with its clock, which sees neither a pause nor a gap, and one whose two seconds were over. So every read of the roster that is to serve as a proof now asks up to three peers which version they have seen, and proves nothing if that is newer.
+With a lease, that is done once it has run out. The question needs neither a clock nor a write to the bucket. The test had been expected to fail, and passes for every kind of absence.
 
-## What is left
+## Why the rest stays
 
-With the fix, the second test still fails for a node without a lease that was frozen with its clock. Such a node sees neither a pause nor a gap, so it has no reason to wait, and the copy is just as it left the store.
-Only a peer can tell it. Every query would have to wait for a peer's word, and go on without it if the peers are dead. That has not been built.
-
-The same wait was tried after an outage too. Then `an_outage_of_the_bucket_or_the_whole_network_evicts_nobody` failed: the members were no longer ready within 2 s of its end.
-So that was dropped. A node that is cut off from the bucket alone hears of its eviction from its peers, and then distrusts the copy's roster.
-By reading, one that is cut off from them too may answer until it hears from them, and so may a paused one once the two seconds are over.
+Take two histories. In one, the peers evict the node and write, and it wakes on a copy from before that, cut off from them. In the other, the peers die as it falls asleep, and it wakes on the original.
+Every reply of its store, and the silence of its peers, are the same in both. In the second it must serve again by itself, as `a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent` requires. So it serves in the first.
+A longer wait only puts that off. One of two seconds after each outage was tried, and failed `an_outage_of_the_bucket_or_the_whole_network_evicts_nobody`.
 
 ## Cost
 
 After a pause of a second, queries wait for the pulse and the inquiry. That is a few round trips, or two seconds if a peer is silent or the bucket refuses writes.
+
+A busy node with neither sponsors nor a lease sends up to 300 more pings a second, and one with sponsors five. If all the peers that it asks are silent, a proof from the roster takes half a second, until they are evicted.
 
 ## Attempts to break it
 

@@ -34,7 +34,7 @@ pub const FORMAT_5: Feature = Feature {
 /// The same for a build whose newest feature is [`FORMAT_5`].
 pub const FORMAT_6: Feature = Feature {
     name: "format-6",
-    summary: "Allows commits in one round trip, and the newer forms of heads and messages.",
+    summary: "Allows two copies of each log entry, and the newer forms of heads and messages.",
 };
 
 /// The same for a build whose newest feature is [`FORMAT_6`].
