@@ -51,9 +51,8 @@ impl Strike {
         self.ask_around().await;
     }
 
-    /// The floor does not mention the entry yet.
+    /// Nobody has read the entry yet.
     async fn lose_acknowledged_key(&self, slot: Position, side: Side) {
-        let _floors = self.hold_all(Step::FloorWrite, None);
         let reads = self.hold_all(Step::LogRead, None);
         self.start_write().await;
         if self.world().storage.whole_slots(&self.name()).contains(&slot) {

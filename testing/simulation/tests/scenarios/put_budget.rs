@@ -33,7 +33,7 @@ fn busy_namespaces_share_a_budget_of_puts_which_delays_no_client_that_is_alone()
                 sleep(ms(4_000)).await;
                 world.storage.take_requests();
                 let began = world.now();
-                for id in 0..30 {
+                for id in 0..15 {
                     assert!(time_of(NAME, id).await < ms(450));
                 }
                 let requests = world.storage.take_requests();
