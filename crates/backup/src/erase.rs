@@ -24,6 +24,8 @@ pub struct Erased {
     pub erased: BTreeSet<Name>,
     /// The legal holds that were left alone.
     pub spared: BTreeSet<Name>,
+    /// The other namespaces that some backup still has, but for legal holds that were to stay.
+    pub left: Vec<Name>,
     /// The size of what was deleted.
     pub bytes: u64,
     /// Whether the store keeps old versions of what was deleted.
@@ -62,10 +64,18 @@ pub async fn erase(
         inherited.finish(&lock).await?;
         // What a killed backup has copied of other namespaces stays for the next.
         inventory.retain(|name, _| erased.contains(name));
-        let Pruned { bytes, .. } = prune(&lock, &history, inventory, i64::MIN, &erased).await?;
+        let Pruned { bytes, .. } =
+            prune(&lock, &history, inventory, i64::MIN, None, &erased).await?;
         lock.confirm().await?;
         let keeps_versions = archive.bucket.keeps_versions().await.map_err(unavailable)?;
-        Ok(Erased { erased, spared, bytes, keeps_versions })
+        let left = history.namespaces.into_iter().filter(|(_, it)| holds_too || !it.is_held);
+        Ok(Erased {
+            erased,
+            spared,
+            left: left.map(|(name, _)| name).collect(),
+            bytes,
+            keeps_versions,
+        })
     };
     locked(archive, Arc::new(Pacer::new(archive.host.clone())), work).await
 }
