@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
+use freshet_format::{Block, BlockKey};
 use freshet_host::{Host, Instant, Lane, vital};
 use freshet_model::Name;
 use futures::future::{join, join_all, try_join_all};
@@ -39,6 +40,9 @@ const MAX_PRELOADING_TIME: Duration = Duration::from_secs(4);
 const PRELOADING_POLL: Duration = Duration::from_millis(20);
 /// How often the namespaces' heat is left on the disk, in case the process dies.
 const USAGE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// In place of the hash of a name.
+const NO_NAMESPACE: u64 = 0;
 
 /// Segments in memory and on disk, within hard limits. Cheap to clone.
 #[derive(Clone)]
@@ -97,6 +101,16 @@ impl Cache {
         }
         let new = || Arc::new(Entry::new(name.clone(), self.0.tiers.clone()));
         NamespaceCache(self.0.entries.write().entry(name.clone()).or_insert_with(new).clone())
+    }
+
+    /// A block that belongs to no segment, if it has been [kept](Self::keep_block).
+    pub fn kept_block(&self, key: BlockKey) -> Option<Block> {
+        self.0.tiers.memory.blocks.get(&(NO_NAMESPACE, key))
+    }
+
+    /// Offers the block cache a block that belongs to no segment, and holds nothing of any row.
+    pub fn keep_block(&self, key: BlockKey, block: Block) {
+        self.0.tiers.memory.blocks.insert((NO_NAMESPACE, key), block);
     }
 
     /// Waits for the namespace to be ranked, and for its segments to reach whatever tiers it is given.

@@ -1,28 +1,31 @@
 //! Making [digests](freshet_storage::receipts::digest) of receipts, and finding a resend's earlier attempt in them.
 //!
 //! A change is recorded first in the tail, then in an object of receipts, and then in a digest. Each step is one swap
-//! of the head, so a look-up that begins under the head's lock misses none. It runs before its resend is queued, and so
+//! of the head, so a look-up that looks in that order misses none. It runs before its attempt is queued, and so
 //! holds up no other change.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_cluster::FORMAT_7;
-use freshet_format::ObjectId;
+use freshet_format::{Block, ObjectId};
 use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Instant, Lane};
 use freshet_model::Error;
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::digests::{DigestInfo, Digests};
 use freshet_storage::head::{Head, ReceiptsInfo};
-use freshet_storage::receipts::digest::{TRACE_BYTES, Trace, Traces};
-use freshet_storage::receipts::{Effect, Receipt, RequestHash, read_receipts};
+use freshet_storage::receipts::digest::{GAP, TRACE_BYTES, Trace, Traces, effect_in};
+use freshet_storage::receipts::{Effect, Gap, Receipt, RequestHash, read_receipts};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::owner::collect::Collector;
 use crate::owner::head_change::{HeadChange, change_head};
+use crate::owner::saved_receipts::has_outline;
 use crate::owner::tenure::Tenure;
-use crate::receipts::identity::Identity;
+use crate::receipts::digesting::{HeldTraces, Records};
+use crate::receipts::identity::{Identity, KeyOrigin};
 use crate::state::State;
 
 /// Digests are merged up to this size, which is 8 MiB.
@@ -32,7 +35,8 @@ const SMALL_TRACES: usize = 1 << 12;
 /// A merge holds its input, its traces and its output.
 const MERGE_BYTES_PER_TRACE: usize = 3 * TRACE_BYTES;
 const CONCURRENT_OBJECTS: usize = 4;
-const CONCURRENT_BLOCKS: usize = 32;
+/// For a look-up, which a change waits for.
+const CONCURRENT_READS: usize = 32;
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// What an earlier attempt at a resend did, if the bucket records one.
@@ -45,7 +49,13 @@ impl Tenure {
         let must_wait = |id: &mut ObjectId| undigested.iter().any(|it| it.object == *id) && is_on();
         let awaited = Vec::from_iter(expired.extract_if(.., must_wait));
         self.digesting.awaited.send_if_modified(|it| std::mem::replace(it, awaited) != *it);
-        self.digesting.read.lock().retain(|id, _| undigested.iter().any(|it| it.object == *id));
+    }
+
+    /// Spares look-ups the reading of `receipts`, which are being stored as `object`.
+    pub(crate) fn keep_traces(&self, object: ObjectId, receipts: &[Receipt]) {
+        if self.digesting.has_seen_keys.load(Relaxed) {
+            self.digesting.note_stored(object, hold(self, traces_of(self, receipts)));
+        }
     }
 
     /// Waits until no expired receipts are left to digest.
@@ -95,6 +105,7 @@ async fn store_digest(tenure: &Tenure) -> Result<Digests, Error> {
     let (now, undigested) = (bucket.time_of_day(), saved.head.undigested_receipts().to_vec());
     let mut objects = saved.head.digests.current(now);
     let through = undigested.last().map(|info| info.object).or(saved.head.digests.through);
+    let old_gap_until = saved.head.digests.gap_until.filter(|until| now < *until);
     drop(saved);
     let reads = stream::iter(undigested).map(|info| read_traces(tenure, info));
     let mut traces = reads.buffered(CONCURRENT_OBJECTS).try_concat().await?;
@@ -110,12 +121,20 @@ async fn store_digest(tenure: &Tenure) -> Result<Digests, Error> {
         objects.pop();
     }
     let id = ObjectId(context.host.token());
-    let encode = move || Traces::new(traces, now).encode(id);
-    if let Some((info, body)) = context.host.compute(Lane::Background, encode).await {
+    let encode = move || {
+        let traces = Traces::new(traces, now);
+        (traces.gap_until(), traces.encode(id))
+    };
+    let (gap_until, encoded) = context.host.compute(Lane::Background, encode).await;
+    if let Some((info, body)) = encoded {
+        if tenure.digesting.has_seen_keys.load(Relaxed) {
+            let blocks = Block::split(info.first_block(), &body).expect("they were just encoded");
+            blocks.into_iter().for_each(|(key, block)| context.cache.keep_block(key, block));
+        }
         bucket.put(&info.key(), body.into()).await.map_err(unreachable)?;
         objects.push(info);
     }
-    Ok(Digests { objects, through })
+    Ok(Digests { objects, through, gap_until: gap_until.max(old_gap_until) })
 }
 
 async fn read_traces(tenure: &Tenure, info: ReceiptsInfo) -> Result<Vec<Trace>, Error> {
@@ -124,15 +143,25 @@ async fn read_traces(tenure: &Tenure, info: ReceiptsInfo) -> Result<Vec<Trace>, 
         Err(Error::Damaged(_)) if !tenure.head.lock().await.head.names_receipts(info.object) => {
             return Err(unavailable("the receipts were collected while they were read"));
         }
-        // What a key hides is in its outline too. What is lost has had changes refused for its window.
-        Err(Error::KeyRefused(_) | Error::Damaged(_)) => Vec::new(),
+        Err(Error::KeyRefused(_))
+            if has_outline(&tenure.head.lock().await.head.receipts, &info) =>
+        {
+            Vec::new()
+        }
+        Err(Error::KeyRefused(_) | Error::Damaged(_)) => {
+            vec![Receipt::gap(Gap::Lost, info.last_issued)]
+        }
         read => read?,
     };
-    let now = bucket.time_of_day();
-    Ok(receipts.iter().filter_map(|receipt| Trace::of(receipt, now)).collect())
+    Ok(traces_of(tenure, &receipts))
 }
 
-/// Looks for an earlier attempt, if this one's count says that there was one.
+fn traces_of(tenure: &Tenure, receipts: &[Receipt]) -> Vec<Trace> {
+    let now = tenure.context.bucket.time_of_day();
+    receipts.iter().filter_map(|receipt| Trace::of(receipt, now)).collect()
+}
+
+/// Looks for an earlier attempt, if this one's key or count allows that there was one.
 pub(crate) async fn find_earlier(
     tenure: &Tenure,
     identity: Identity,
@@ -142,7 +171,12 @@ pub(crate) async fn find_earlier(
     if hashes.is_empty() {
         return Ok(None);
     }
-    let found = Box::pin(tenure.context.host.until(deadline, look_up(tenure, &hashes, deadline)));
+    if matches!(identity, Identity::Keyed { origin: KeyOrigin::Client, .. }) {
+        tenure.digesting.has_seen_keys.store(true, Relaxed);
+    }
+    let if_lost = identity.may_be_old().then_some(Effect::UNKNOWN);
+    let look_up = LookUp { tenure, hashes, if_lost };
+    let found = Box::pin(tenure.context.host.until(deadline, look_up.run(deadline)));
     found.await.map_err(|_| unavailable("the record of earlier changes could not be read"))?
 }
 
@@ -153,49 +187,78 @@ pub(crate) async fn would_stop_resend(tenure: &Tenure, first: Identity, deadline
     matches!(find_earlier(tenure, resend, deadline).await, Ok(Some(_)))
 }
 
-async fn look_up(tenure: &Tenure, hashes: &[RequestHash], deadline: Instant) -> Earlier {
-    let Tenure { context, digesting, .. } = tenure;
-    let (bucket, now) = (&context.bucket, context.bucket.time_of_day());
-    // The sequencer has every receipt that will not have expired by then.
-    let may_expire =
-        |issued| issued + context.settings.idempotency_window <= tenure.clock.age_at(deadline);
-    let in_tail = |state: &State| {
-        let old = state.tail_receipts().take_while(|it| may_expire(it.issued));
-        let matching = old.filter_map(Receipt::change).filter(|it| hashes.contains(&it.0));
-        matching.map(|it| it.1).reduce(Effect::or)
-    };
-    let saved = tenure.head.lock().await;
-    let (in_tail, digests) = (tenure.replica.read(in_tail)?, saved.head.digests.current(now));
-    let objects =
-        saved.head.undigested_receipts().iter().filter(|_| may_expire(Default::default()));
-    let with_cell =
-        |it: &ReceiptsInfo| (*it, digesting.read.lock().entry(it.object).or_default().clone());
-    let objects = Vec::from_iter(objects.map(with_cell));
-    drop(saved);
-
-    let in_objects = stream::iter(objects).map(|(info, cell)| async move {
-        let (traces, _) = cell.get_or_try_init(|| hold_traces(tenure, info)).await?;
-        Ok(hashes.iter().find_map(|hash| traces.effect_of(*hash)))
-    });
-    let in_digest = |(info, hash): (DigestInfo, RequestHash)| async move {
-        let _turn = digesting.turns.acquire().await;
-        match info.look_up(bucket, hash, now).await {
-            Err(Error::Damaged(_)) => Ok(Some(Effect::UNKNOWN)),
-            found => found,
-        }
-    };
-    let blocks =
-        Vec::from_iter(digests.iter().flat_map(|info| hashes.iter().map(|hash| (*info, *hash))));
-    let (in_objects, in_digests): (Vec<_>, Vec<_>) = futures::try_join!(
-        in_objects.buffered(CONCURRENT_OBJECTS).try_collect(),
-        stream::iter(blocks).map(in_digest).buffered(CONCURRENT_BLOCKS).try_collect(),
-    )?;
-    Ok(in_objects.into_iter().chain(in_digests).chain([in_tail]).flatten().reduce(Effect::or))
+struct LookUp<'a> {
+    tenure: &'a Tenure,
+    hashes: Vec<RequestHash>,
+    /// What a record that is lost is taken to say.
+    if_lost: Option<Effect>,
 }
 
-async fn hold_traces(tenure: &Tenure, info: ReceiptsInfo) -> Result<(Traces, Reservation), Error> {
-    let traces = read_traces(tenure, info).await?;
+impl LookUp<'_> {
+    async fn run(&self, deadline: Instant) -> Earlier {
+        let Tenure { context, digesting, clock, replica, .. } = self.tenure;
+        // The sequencer has every receipt that will not have expired by then.
+        let may_expire =
+            |issued| issued + context.settings.idempotency_window <= clock.age_at(deadline);
+        let in_tail = replica.read(|state: &State| {
+            let old = state.tail_receipts().take_while(|it| may_expire(it.issued));
+            let matching = old.filter_map(Receipt::change).filter(|it| self.hashes.contains(&it.0));
+            matching.map(|it| it.1).reduce(Effect::or)
+        })?;
+        let records = digesting.records();
+        let in_objects = async {
+            if may_expire(Default::default()) { self.in_objects(&records).await } else { Ok(None) }
+        };
+        let (in_objects, in_digests) =
+            futures::try_join!(in_objects, self.in_digests(&records.digests))?;
+        Ok([in_tail, in_objects, in_digests].into_iter().flatten().reduce(Effect::or))
+    }
+
+    async fn in_objects(&self, records: &Records) -> Earlier {
+        let objects = || records.undigested.values();
+        let read = |(info, held): (ReceiptsInfo, HeldTraces)| async move {
+            let read =
+                async || read_traces(self.tenure, info).await.map(|it| hold(self.tenure, it));
+            held.get_or_try_init(read).await.map(drop)
+        };
+        let unread = Vec::from_iter(objects().filter(|(_, held)| !held.initialized()).cloned());
+        stream::iter(unread).map(read).buffered(CONCURRENT_READS).try_collect::<()>().await?;
+        let found = objects().filter_map(|(_, held)| held.get()).filter_map(|(traces, _)| {
+            let own = self.hashes.iter().find_map(|hash| traces.effect_of(*hash));
+            self.if_lost.and(traces.effect_of(GAP)).or(own)
+        });
+        Ok(found.reduce(Effect::or))
+    }
+
+    async fn in_digests(&self, digests: &Digests) -> Earlier {
+        let now = self.tenure.context.bucket.time_of_day();
+        if self.if_lost.is_some() && digests.gap_until > Some(now) {
+            return Ok(self.if_lost);
+        }
+        let with_hashes = |info| self.hashes.iter().map(move |hash| (info, *hash));
+        let wanted = Vec::from_iter(digests.current(now).into_iter().flat_map(with_hashes));
+        let reads = stream::iter(wanted).map(|(info, hash)| self.in_digest(info, hash, now));
+        let found: Vec<_> = reads.buffered(CONCURRENT_READS).try_collect().await?;
+        Ok(found.into_iter().flatten().reduce(Effect::or))
+    }
+
+    async fn in_digest(&self, info: DigestInfo, hash: RequestHash, now: i64) -> Earlier {
+        let (Tenure { context, digesting, .. }, key) = (self.tenure, info.block_for(hash));
+        if let Some(block) = context.cache.kept_block(key) {
+            return Ok(effect_in(&block, hash, now));
+        }
+        let _turn = digesting.turns.acquire().await;
+        let block = match info.read_block(&context.bucket, key).await {
+            Err(Error::Damaged(_)) => return Ok(self.if_lost),
+            read => read?,
+        };
+        context.cache.keep_block(key, block.clone());
+        Ok(effect_in(&block, hash, now))
+    }
+}
+
+fn hold(tenure: &Tenure, traces: Vec<Trace>) -> (Traces, Reservation) {
     let memory = tenure.context.memory.reserve(Pool::Receipts, Tenant::NOBODY);
     memory.inherit((traces.len() * TRACE_BYTES) as u64);
-    Ok((Traces::new(traces, tenure.context.bucket.time_of_day()), memory))
+    (Traces::new(traces, tenure.context.bucket.time_of_day()), memory)
 }

@@ -5,11 +5,13 @@
 //! the key, and then as an *outline* without those answers. The two objects have the same `last_issued`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_format::ObjectId;
 use freshet_governor::Pool;
 use freshet_host::{Lane, Share};
 use freshet_model::{Encryption, Error};
+use freshet_storage::age::Age;
 use freshet_storage::head::ReceiptsInfo;
 use freshet_storage::receipts::{Gap, Kind, Receipt, read_receipts};
 use freshet_storage::unloaded_log::{UnloadedReceipts, read_unloaded_receipts};
@@ -21,6 +23,9 @@ use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::tenure::Tenure;
 use crate::receipts::table::{self as receipt_table, ReceiptTable};
 use crate::replica::Update;
+
+/// A deletion is the repair, so it waits no longer than this for receipts that have all expired.
+const EXPIRED_LOG_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a change that must work on a damaged namespace is judged by, beyond the usual.
 #[derive(Default)]
@@ -91,7 +96,7 @@ pub(crate) async fn load_receipts(
     Ok(context.host.compute(Lane::Write, fill).await)
 }
 
-fn has_outline(all: &[ReceiptsInfo], info: &ReceiptsInfo) -> bool {
+pub(crate) fn has_outline(all: &[ReceiptsInfo], info: &ReceiptsInfo) -> bool {
     all.windows(2).any(|pair| pair[0] == *info && pair[1].last_issued == info.last_issued)
 }
 
@@ -105,28 +110,35 @@ async fn read_object(tenure: &Tenure, info: &ReceiptsInfo) -> Result<Vec<Receipt
     read_receipts(&tenure.context.bucket, &tenure.name, info).await
 }
 
-/// The receipts that are still owed in the log of a namespace that is damaged or set aside, with
-/// a gap for those that cannot be had.
+/// The receipts in the log of a namespace that is damaged or set aside, with a gap for those that cannot be had.
+/// Those that have expired are kept for a digest.
 pub(crate) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receipt>, Error> {
     let Context { host, memory, bucket, settings, .. } = &*tenure.context;
-    let window = settings.idempotency_window;
-    if tenure.replica.documents()?.existing().is_ok()
-        || tenure.unloaded_since + window <= tenure.age()
-    {
+    let (window, long_ago) = (settings.idempotency_window, Age::default());
+    if tenure.replica.documents()?.existing().is_ok() {
         return Ok(Vec::new());
     }
     let head = tenure.head.lock().await.head.clone();
-    // Reading that log may be what kills nodes.
-    if head.failed_opens.have_outlasted_receipts() {
-        return Ok(Vec::new());
-    }
-    let UnloadedReceipts { mut receipts, unread_entry } =
-        read_unloaded_receipts((host, memory), bucket, &tenure.name, &head).await?;
+    let read = read_unloaded_receipts((host, memory), bucket, &tenure.name, &head);
+    let read = if head.failed_opens.have_outlasted_receipts() {
+        // Reading that log may be what kills nodes.
+        None
+    } else if tenure.unloaded_since + window <= tenure.age() {
+        host.timeout(EXPIRED_LOG_PATIENCE, read).await.ok().and_then(Result::ok)
+    } else {
+        Some(read.await?)
+    };
+    let Some(UnloadedReceipts { receipts, unread_entry }) = read else {
+        return Ok(vec![Receipt::gap(Gap::Lost, long_ago)]);
+    };
     // Our age went on from the head's, which the log may have left far behind.
     let now = tenure.age();
     let latest = receipts.iter().map(|it| it.issued).fold(now, Ord::max);
-    receipts.retain(|it| it.issued + window > latest);
-    receipts.iter_mut().for_each(|it| it.issued = now);
+    let reissue = |receipt: Receipt| match receipt.issued + window > latest {
+        true => Receipt { issued: now, ..receipt },
+        false => Receipt { issued: long_ago, ..receipt.without_answer() },
+    };
+    let mut receipts = Vec::from_iter(receipts.into_iter().map(reissue));
     if head.encryption().is_some() {
         // They will be stored outside that key.
         receipts = receipts.into_iter().map(Receipt::without_answer).collect();

@@ -149,7 +149,7 @@ impl Tenure {
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(age, now),
             renewals: Renewals::new(&saved.head.copies, age),
-            digesting: Digesting::default(),
+            digesting: Digesting::new(&saved.head),
             early_receipts: Mutex::default(),
             feed: Feed::new(replica.clone(), &saved.head, handed_over_at),
             sent_generation: AtomicU64::new(saved.head.generation.0),
@@ -369,6 +369,7 @@ impl Tenure {
                 .note_head(&head, head.change_since(&saved.head).filter(|_| !is_shown_already));
         }
         self.fence.note_head(&head);
+        self.digesting.note_head(&head);
         self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
         *self.purge_within.lock() = head.purging.within;
         self.live_keys.note_swap(&saved.head, &head, &self.floor);

@@ -87,13 +87,21 @@ impl Identity {
         !matches!(self, Self::Numbered { retry_count: 0, may_be_copied: false, .. })
     }
 
-    /// If its count is above 0, the hashes under which an earlier attempt's receipt could have been filed.
+    /// If its count is above 0, or its client may have used its key for an earlier call: the hashes
+    /// under which an earlier attempt's receipt could have been filed.
     pub(crate) fn hashes_if_resend(self) -> Vec<RequestHash> {
         match self {
-            Self::Keyed { key, retry_count: Some(1..), .. } => vec![key, alias(key)],
+            Self::Keyed { key, retry_count: Some(1..), .. }
+            | Self::Keyed { key, origin: KeyOrigin::Client, .. } => vec![key, alias(key)],
             Self::Numbered { request, retry_count: 1.., .. } => vec![request],
             _ => Vec::new(),
         }
+    }
+
+    /// Whether its call may have begun so long ago that only a digest could know of it.
+    pub(crate) fn may_be_old(self) -> bool {
+        !self.may_be_first()
+            && !matches!(self, Self::Keyed { origin: KeyOrigin::Deferral { .. }, .. })
     }
 
     /// Whether its key or its count says so.

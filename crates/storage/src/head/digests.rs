@@ -10,6 +10,9 @@ pub struct Digests {
     pub objects: Vec<DigestInfo>,
     /// They stand for this object of receipts, and for all that came before it.
     pub through: Option<ObjectId>,
+    /// Until this time of day they lack some changes, whose receipts were lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gap_until: Option<i64>,
 }
 
 impl Digests {

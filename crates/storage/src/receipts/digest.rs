@@ -12,7 +12,7 @@ use freshet_bucket::Bucket;
 use freshet_format::{Block, BlockKey, BlockWriter, HEADER_BYTES, ObjectId};
 use freshet_model::Error;
 
-use super::receipt::{Effect, Receipt, RequestHash};
+use super::receipt::{Effect, Kind, Receipt, RequestHash};
 use crate::errors::{damaged, missing, unreachable};
 use crate::head::digests::DigestInfo;
 use crate::paths;
@@ -24,6 +24,9 @@ const MINUTE_MS: i64 = 60_000;
 pub const TRACE_BYTES: usize = 16;
 /// On average.
 const TRACES_PER_BLOCK: u32 = 512;
+
+/// The hash under which a [gap](Receipt::gap) is traced.
+pub const GAP: RequestHash = RequestHash(u128::MAX);
 
 /// What a digest has of one change.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,7 +40,10 @@ pub struct Trace {
 impl Trace {
     /// That of a receipt which was issued by the time of day `now`. `None` if it could stop no resend.
     pub fn of(receipt: &Receipt, now: i64) -> Option<Self> {
-        let (RequestHash(hash), effect) = receipt.change()?;
+        let (RequestHash(hash), effect) = match receipt.kind {
+            Kind::Gap(_) => (GAP, Effect::UNKNOWN),
+            _ => receipt.change()?,
+        };
         let until_minute = ((now + KEPT_FOR.as_millis() as i64) / MINUTE_MS + 1) as u32;
         Some(Self { hash: hash as u64, effect, until_minute })
     }
@@ -82,9 +88,18 @@ impl Traces {
     }
 
     /// What the change with this hash did, if there was one.
-    pub fn effect_of(&self, RequestHash(hash): RequestHash) -> Option<Effect> {
+    pub fn effect_of(&self, hash: RequestHash) -> Option<Effect> {
+        self.find(hash).map(|trace| trace.effect)
+    }
+
+    /// The time of day until which the traces that are missing from these would have lasted.
+    pub fn gap_until(&self) -> Option<i64> {
+        self.find(GAP).map(Trace::until)
+    }
+
+    fn find(&self, RequestHash(hash): RequestHash) -> Option<Trace> {
         let index = self.0.binary_search_by_key(&(hash as u64), |trace| trace.hash).ok()?;
-        Some(self.0[index].effect)
+        Some(self.0[index])
     }
 
     /// The digest `id`, and what a head should say of it. `None` if it would be empty.
@@ -121,51 +136,60 @@ impl DigestInfo {
         ((hash.wrapping_mul(self.id.0 as u64 | 1) >> 32) * self.blocks()) >> 32
     }
 
-    /// All its traces, and its padding.
-    pub async fn read(&self, bucket: &Bucket) -> Result<Vec<Trace>, Error> {
-        self.read_blocks(bucket, 0, self.blocks()).await
+    fn block_bytes(&self) -> u64 {
+        (HEADER_BYTES + self.block_traces as usize * TRACE_BYTES) as u64
     }
 
-    /// What the change with this `hash` did, if it is still kept at the time of day `now`.
-    pub async fn look_up(
-        &self,
-        bucket: &Bucket,
-        hash: RequestHash,
-        now: i64,
-    ) -> Result<Option<Effect>, Error> {
-        let block = self.read_blocks(bucket, self.block_of(hash.0 as u64), 1).await?;
-        Ok(Traces::new(block, now).effect_of(hash))
+    /// The block that would have this hash.
+    pub fn block_for(&self, RequestHash(hash): RequestHash) -> BlockKey {
+        BlockKey { object: self.id, offset: self.block_of(hash as u64) * self.block_bytes() }
+    }
+
+    /// The block that it begins with.
+    pub fn first_block(&self) -> BlockKey {
+        BlockKey { object: self.id, offset: 0 }
+    }
+
+    /// All its traces, and its padding.
+    pub async fn read(&self, bucket: &Bucket) -> Result<Vec<Trace>, Error> {
+        let blocks = self.read_blocks(bucket, self.first_block(), self.blocks()).await?;
+        Ok(blocks.into_iter().flat_map(|(_, block)| Vec::from_iter(traces_in(&block))).collect())
+    }
+
+    /// One of its blocks.
+    pub async fn read_block(&self, bucket: &Bucket, block: BlockKey) -> Result<Block, Error> {
+        Ok(self.read_blocks(bucket, block, 1).await?.swap_remove(0).1)
     }
 
     async fn read_blocks(
         &self,
         bucket: &Bucket,
-        first: u64,
+        first: BlockKey,
         count: u64,
-    ) -> Result<Vec<Trace>, Error> {
-        let (key, block_bytes) =
-            (self.key(), HEADER_BYTES + self.block_traces as usize * TRACE_BYTES);
-        let range = first * block_bytes as u64..(first + count) * block_bytes as u64;
-        let bytes = bucket.get_range(&key, range.clone()).await.map_err(unreachable)?;
-        let bytes = bytes.ok_or_else(|| missing(&key))?;
-        if bytes.len() as u64 != range.end - range.start {
+    ) -> Result<Vec<(BlockKey, Block)>, Error> {
+        let (key, length) = (self.key(), count * self.block_bytes());
+        let bytes = bucket.get_range(&key, first.offset..first.offset + length).await;
+        let bytes = bytes.map_err(unreachable)?.ok_or_else(|| missing(&key))?;
+        if bytes.len() as u64 != length {
             return Err(damaged(&key, "it is cut short"));
         }
-        let mut traces = Vec::with_capacity(bytes.len() / TRACE_BYTES);
-        for (offset, stored) in range.step_by(block_bytes).zip(bytes.chunks(block_bytes)) {
-            let payload = Block::verify(BlockKey { object: self.id, offset }, stored);
-            let payload = payload.map_err(|error| damaged(&key, error))?;
-            traces.extend(payload.as_chunks().0.iter().map(Trace::decode));
-        }
-        Ok(traces)
+        Block::split(first, &bytes).map_err(|error| damaged(&key, error))
     }
+}
+
+fn traces_in(block: &Block) -> impl Iterator<Item = Trace> {
+    block.as_chunks().0.iter().map(Trace::decode)
+}
+
+/// What the change with this hash did, if a digest's `block` still keeps it at the time of day `now`.
+pub fn effect_in(block: &Block, RequestHash(hash): RequestHash, now: i64) -> Option<Effect> {
+    traces_in(block).find(|it| it.hash == hash as u64 && now < it.until()).map(|it| it.effect)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::age::Age;
-    use crate::receipts::Kind;
 
     const NOW: i64 = 1_800_000_000_000;
     const DAY_MS: i64 = KEPT_FOR.as_millis() as i64;

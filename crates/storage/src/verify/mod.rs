@@ -55,7 +55,8 @@ pub struct Verification {
     /// The same for those that fail no request, but without which a further loss could go unnoticed,
     /// or could not be repaired.
     pub lost_safeguards: Vec<String>,
-    /// The same for those that are kept only for undoing. Only a request for that part of the past fails.
+    /// The same for those that are kept only for undoing, or to recognise old resends. Only a request that needs
+    /// that part of the past fails.
     pub lost_history: Vec<String>,
     /// What no head can need again, and so awaits collection.
     pub orphans: Vec<Listed>,
@@ -183,12 +184,25 @@ impl Verifier<'_> {
                 let mut lost_safeguards = self.find_lost_safeguards(name, &latest).await?;
                 lost_safeguards
                     .extend(round.single_copies.split_off(&latest.position).into_values());
-                return Ok(Verification { lost_safeguards, ..round.conclude(listed) });
+                let mut found = Verification { lost_safeguards, ..round.conclude(listed) };
+                found.lost_history.extend(self.find_lost_digests(&latest).await?);
+                return Ok(found);
             }
             known_sound.append(&mut round.sound);
             head = latest;
         }
         Err(unavailable("the namespace changes faster than it can be read"))
+    }
+
+    async fn find_lost_digests(&self, head: &Head) -> Result<Vec<String>, Error> {
+        let mut lost = Vec::new();
+        for info in head.digests.current(self.bucket.time_of_day()) {
+            match read_twice_if_damaged(|| info.read(self.bucket)).await {
+                Err(Error::Damaged(reason)) => lost.push(reason),
+                other => drop(other?),
+            }
+        }
+        Ok(lost)
     }
 
     /// Earlier builds wrote neither object, so one is lost only if `head` shows that there was a floor.

@@ -180,3 +180,46 @@ fn receipts_that_arrive_expired_while_a_digest_is_made_get_into_the_next() {
         },
     );
 }
+
+/// A program that repeats a call under its key sends no count, or its SDK starts again from 0.
+#[test]
+fn a_key_stops_a_repeat_for_a_day_whatever_its_count() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let write = upsert(client, [1], 0);
+            let send = || client.attempt(0, OTHER, &write, Some(1_001), CALM_PATIENCE);
+            assert!(matches!(send().await, Attempt::Answered(_)));
+            assert_eq!(send_with_key(client, 1, 0).await, 200);
+            for name in [OTHER, "keyed"] {
+                client.insist(1_002, name, &Operation::Delete).await;
+            }
+            sleep(ms(400_000)).await;
+            for down in [ms(0), 23 * HOUR, ms(0)] {
+                assert_eq!(send().await, Attempt::Unknown);
+                assert_eq!(send_with_key(client, 1, 0).await, 503);
+                shut_down_for(client, down).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn new_keys_make_no_reads_of_what_their_owner_has_stored() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            for id in 0..40 {
+                storage.take_requests();
+                assert_eq!(send_with_key(client, id, 0).await, 200);
+                let mut made = storage.take_requests();
+                made.retain(|it| it.key.starts_with("digests/") || it.key.contains("/receipts/"));
+                assert!(made.iter().all(|it| it.verb != Verb::Get));
+                // No write coincides with the making of a digest.
+                sleep(ms(23_000)).await;
+            }
+            assert!(!digests(client).is_empty());
+        },
+    );
+}

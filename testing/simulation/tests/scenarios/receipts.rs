@@ -84,6 +84,15 @@ async fn delete_after_a_loss(
     folder: &str,
     write: impl Future<Output = Attempt<Answer>>,
 ) {
+    delete_long_after_a_loss(client, folder, write, ms(0)).await;
+}
+
+async fn delete_long_after_a_loss(
+    client: &Client,
+    folder: &str,
+    write: impl Future<Output = Attempt<Answer>>,
+    damaged_for: Duration,
+) {
     let (world, storage) = (&client.fleet.world, &client.fleet.world.storage);
     client.insist(1_002, "broken", &upsert(client, 0..20, 0)).await;
     client.await_index("broken").await;
@@ -93,6 +102,11 @@ async fn delete_after_a_loss(
     let keys = storage.objects.contents().into_keys();
     storage.overwrite(&keys.filter(|key| key.contains(folder)).max().unwrap(), None);
     client.fleet.replace_all().await;
+    // It ages only while it has an owner.
+    for _ in 0..damaged_for.as_secs() / 5 {
+        client.attempt(0, "broken", &READ, None, CALM_PATIENCE).await;
+        sleep(ms(5_000)).await;
+    }
     assert_eq!(client.insist(1_003, "broken", &Operation::Delete).await.0, Answer::Yes);
     drop(stall);
 }
@@ -150,6 +164,35 @@ fn a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted
             assert!(!is_back);
         },
     );
+}
+
+#[test]
+fn a_resend_is_refused_long_after_the_deletion_of_a_damaged_namespace() {
+    for folder in [FIRST_KEY, "/segments/"] {
+        for damaged_for in [ms(0), ms(400_000)] {
+            tell(
+                |_| {},
+                async |client| {
+                    let write = upsert(client, [20], 0);
+                    let send =
+                        |count| client.send_numbered(0, "broken", &write, count, CALM_PATIENCE);
+                    delete_long_after_a_loss(client, folder, send(0), damaged_for).await;
+                    for _ in 0..2 {
+                        client.fleet.settle().await;
+                        assert_eq!(send(1).await, Attempt::Unknown, "{folder} {damaged_for:?}");
+                        sleep(ms(700_000)).await;
+                        client.fleet.replace_all().await;
+                    }
+                    client.fleet.settle().await;
+                    // Only a loss of receipts stops other resends.
+                    let (other, count) = (upsert(client, [21], 0), u64::from(folder != FIRST_KEY));
+                    let sent =
+                        client.send_numbered(0, "broken", &other, count, CALM_PATIENCE).await;
+                    assert!(matches!(sent, Attempt::Answered(_)));
+                },
+            );
+        }
+    }
 }
 
 #[test]

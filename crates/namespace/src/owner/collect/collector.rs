@@ -282,6 +282,7 @@ impl Collector {
     ) -> Result<(ReceiptsInfo, Output), Error> {
         let output = self.new_output(Part::Receipts);
         let (name, id) = (&self.tenure.name, output.id);
+        self.tenure.keep_traces(id, &receipts);
         let put = |bucket: Bucket| async move { put_receipts(&bucket, name, id, receipts).await };
         Ok((self.put_watched(encryption, put).await?, output))
     }
