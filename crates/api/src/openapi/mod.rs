@@ -137,7 +137,7 @@ fn parameters() -> Value {
         "include": parameter("include", "query", one_of(&["usage", "deleted"]), "Sizes, or also deleted namespaces."),
         "cursor": parameter("cursor", "query", string(), "The `next_cursor` of the page before."),
         "Idempotency-Key": parameter(
-            "Idempotency-Key", "header", string(), "For five minutes, a repeat with the same key is not applied again."
+            "Idempotency-Key", "header", string(), "For a day, a repeat with the same key is not applied again. For five minutes, it gets the first answer."
         ),
     })
 }

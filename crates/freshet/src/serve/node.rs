@@ -96,7 +96,7 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_MAX_BODY", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Limits::default().max_body_bytes)]
     max_body: u64,
-    /// Refuse every change that has no Idempotency-Key header, so that no resend within five minutes is applied twice.
+    /// Refuse every change that has no Idempotency-Key header, so that no resend within a day is applied twice.
     // It is the only way to stop a delayed attempt that has no header from undoing a later write;
     // no effect on speed was measured. It is off because the official SDKs send no key by
     // themselves, so all their writes would be refused. Turn it on once every client sends one,

@@ -114,7 +114,7 @@ async fn read_object(tenure: &Tenure, info: &ReceiptsInfo) -> Result<Vec<Receipt
 /// Those that have expired are kept for a digest.
 pub(crate) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receipt>, Error> {
     let Context { host, memory, bucket, settings, .. } = &*tenure.context;
-    let (window, long_ago) = (settings.idempotency_window, Age::default());
+    let window = settings.idempotency_window;
     if tenure.replica.documents()?.existing().is_ok() {
         return Ok(Vec::new());
     }
@@ -129,14 +129,14 @@ pub(crate) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receip
         Some(read.await?)
     };
     let Some(UnloadedReceipts { receipts, unread_entry }) = read else {
-        return Ok(vec![Receipt::gap(Gap::Lost, long_ago)]);
+        return Ok(vec![Receipt::gap(Gap::Expired, tenure.age())]);
     };
     // Our age went on from the head's, which the log may have left far behind.
     let now = tenure.age();
     let latest = receipts.iter().map(|it| it.issued).fold(now, Ord::max);
     let reissue = |receipt: Receipt| match receipt.issued + window > latest {
         true => Receipt { issued: now, ..receipt },
-        false => Receipt { issued: long_ago, ..receipt.without_answer() },
+        false => Receipt { issued: Age::default(), ..receipt.without_answer() },
     };
     let mut receipts = Vec::from_iter(receipts.into_iter().map(reissue));
     if head.encryption().is_some() {

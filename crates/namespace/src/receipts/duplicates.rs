@@ -84,7 +84,8 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
             }
         }
     };
-    let is_unknown = verdict == Verdict::Apply && table.has_gap(now);
+    let has_gap = table.has_gap(now) || table.has_expired_gap(now) && identity.may_be_old();
+    let is_unknown = verdict == Verdict::Apply && has_gap;
     let verdict = if is_unknown { judge_in_gap(identity) } else { verdict };
     table.check_room(identity).map(|()| verdict)
 }

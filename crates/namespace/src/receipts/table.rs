@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_model::Error;
 use freshet_storage::age::Age;
-use freshet_storage::receipts::{Effect, KeptAnswer, Kind, Receipt, RequestHash};
+use freshet_storage::receipts::{Effect, Gap, KeptAnswer, Kind, Receipt, RequestHash};
 
 use super::identity::Identity;
 use super::last_changes::LastChanges;
@@ -34,6 +34,8 @@ pub(crate) struct ReceiptTable {
     spans: BTreeMap<Age, Span>,
     /// When the last receipt was issued that is missing.
     end_of_gap: Option<Age>,
+    /// When receipts last went missing that had expired.
+    expired_gap: Option<Age>,
     pub last_changes: LastChanges,
 }
 
@@ -72,6 +74,7 @@ impl ReceiptTable {
             window,
             spans: BTreeMap::new(),
             end_of_gap: None,
+            expired_gap: None,
             last_changes: LastChanges::default(),
         }
     }
@@ -85,6 +88,11 @@ impl ReceiptTable {
     /// Whether receipts are missing that would not have expired yet.
     pub fn has_gap(&self, now: Age) -> bool {
         self.end_of_gap.is_some_and(|issued| !self.is_expired(issued, now))
+    }
+
+    /// Whether older ones have gone missing within the window.
+    pub fn has_expired_gap(&self, now: Age) -> bool {
+        self.expired_gap.is_some_and(|issued| !self.is_expired(issued, now))
     }
 
     /// When the last missing receipt was issued.
@@ -144,6 +152,7 @@ impl ReceiptTable {
                 *known =
                     (known.0.max(issued), known.1.into_iter().chain(effect).reduce(Effect::or));
             }
+            Kind::Gap(Gap::Expired) => self.expired_gap = self.expired_gap.max(Some(issued)),
             Kind::Gap(_) => self.end_of_gap = self.end_of_gap.max(Some(issued)),
         }
     }

@@ -21,6 +21,8 @@ pub enum Gap {
     NoRoom,
     /// The bucket has lost or damaged them, or refuses the key that they are under.
     Lost,
+    /// They had all expired, so only a digest lacks them.
+    Expired,
 }
 
 /// What is remembered of one attempt at a change, or of several that are lost.

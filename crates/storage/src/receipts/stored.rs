@@ -20,7 +20,7 @@ struct Stored<'a> {
 
 #[derive(Serialize, Deserialize)]
 enum Applied<'a> {
-    /// With one of two hashes that no key has, it is a gap.
+    /// With one of three hashes that no key has, it is a gap.
     Keyed(Cow<'a, WriteOutcome>),
     /// A retry count whose effect is not known.
     Resend(u8),
@@ -42,6 +42,7 @@ enum Applied<'a> {
 
 const NO_ROOM: RequestHash = RequestHash(u128::MAX);
 const LOST: RequestHash = RequestHash(u128::MAX - 1);
+const EXPIRED: RequestHash = RequestHash(u128::MAX - 2);
 
 impl Serialize for Receipt {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -64,6 +65,7 @@ impl Serialize for Receipt {
                 (request, Applied::Numbered { retry_count, effect })
             }
             Kind::Gap(Gap::NoRoom) => (NO_ROOM, Applied::Keyed(Cow::default())),
+            Kind::Gap(Gap::Expired) => (EXPIRED, Applied::Keyed(Cow::default())),
             Kind::Gap(Gap::Lost) => (LOST, Applied::Keyed(Cow::default())),
         };
         Stored { hash, issued: self.issued, applied }.serialize(serializer)
@@ -78,6 +80,7 @@ impl<'de> Deserialize<'de> for Receipt {
         let kind = match applied {
             Applied::Keyed(_) if hash == NO_ROOM => Kind::Gap(Gap::NoRoom),
             Applied::Keyed(_) if hash == LOST => Kind::Gap(Gap::Lost),
+            Applied::Keyed(_) if hash == EXPIRED => Kind::Gap(Gap::Expired),
             Applied::Keyed(outcome) => keyed(KeptAnswer::OfUnknownRequest(outcome.into_owned())),
             Applied::Answered { request, answer } => {
                 keyed(KeptAnswer::Plain { request, answer: answer.into_owned() })

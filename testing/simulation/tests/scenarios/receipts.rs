@@ -104,7 +104,8 @@ async fn delete_long_after_a_loss(
     client.fleet.replace_all().await;
     // It ages only while it has an owner.
     for _ in 0..damaged_for.as_secs() / 5 {
-        client.attempt(0, "broken", &READ, None, CALM_PATIENCE).await;
+        let query = http::Request::post("/v2/namespaces/broken/query");
+        crate::keys::send(client, 0, query, json!({"top_k": 1})).await;
         sleep(ms(5_000)).await;
     }
     assert_eq!(client.insist(1_003, "broken", &Operation::Delete).await.0, Answer::Yes);
@@ -171,7 +172,7 @@ fn a_resend_is_refused_long_after_the_deletion_of_a_damaged_namespace() {
     for folder in [FIRST_KEY, "/segments/"] {
         for damaged_for in [ms(0), ms(400_000)] {
             tell(
-                |_| {},
+                |plan| plan.nodes = 1,
                 async |client| {
                     let write = upsert(client, [20], 0);
                     let send =
