@@ -340,7 +340,10 @@ fn copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_p
             assert_eq!(stalled.read().await, Answer::Absent, "no attempt was waited for");
             let kept = with_mark(client, "namespaces/tenant/", b"");
             assert!(kept.is_empty(), "{kept:?}");
-            assert_eq!(client.insist(KEY, &stalled.name, &copy()).await.0, Answer::Absent);
+            // Its key was refused over five minutes ago.
+            let late = client.attempt(0, &stalled.name, &copy(), Some(KEY), CALM_PATIENCE).await;
+            assert_eq!((late, stalled.read().await), (Attempt::Unknown, Answer::Absent));
+            assert_eq!(client.insist(KEY + 1, &stalled.name, &copy()).await.0, Answer::Absent);
         },
     );
 }

@@ -91,6 +91,8 @@ fn every_resend_of_a_steady_load_is_recognised_by_a_few_reads_and_first_attempts
                 let made =
                     storage.take_requests().into_iter().filter(|it| it.key.starts_with("digests/"));
                 assert!(reads.contains(&made.count()));
+                // The resend finds nothing cached.
+                shut_down_for(client, ms(0)).await;
             }
         },
     );

@@ -71,9 +71,11 @@ fn a_key_is_remembered_for_its_window_and_little_longer_however_owners_change() 
             wait_until(299).await;
             client.insist(1_001, NAME, &remove(1)).await;
             client.perform(NAME, READ).await;
-            // This one is recorded, so the history fails its check unless it deletes the row.
+            // Its answer is forgotten by then, but it is still stopped.
             wait_until(320).await;
-            client.perform_under(1_001, NAME, remove(1)).await;
+            let late = client.attempt(0, NAME, &remove(1), Some(1_001), CALM_PATIENCE).await;
+            assert_eq!(late, Attempt::Unknown);
+            client.perform(NAME, READ).await;
         });
     }
 }

@@ -1,4 +1,4 @@
-//! A deletion that cannot keep every receipt has resends refused for as long as those would have lasted.
+//! A deletion that cannot keep every receipt has resends refused for as long as those would have been recognised.
 
 use futures::future::join_all;
 
@@ -62,10 +62,20 @@ async fn check_only_resends_are_refused(rig: &Rig, id: u64, retry_count: Option<
     assert_eq!(attempt(rig, id, (Some(id), retry_count)).await, 503);
     assert_eq!(rig.rows(NAME).await.unwrap().as_array().unwrap().len(), 3);
     sleep(ms(80_000)).await;
-    assert_eq!(attempt(rig, 13, (Some(13), None)).await, 200);
-    assert_eq!(attempt(rig, 14, (None, Some(1))).await, 200);
+    assert_eq!(attempt(rig, id, (Some(id), None)).await, 503);
+    assert_eq!(attempt(rig, id, (None, Some(1))).await, 503);
     assert_eq!(attempt(rig, 15, (None, Some(0))).await, 200);
     assert_eq!(attempt(rig, 16, (None, None)).await, 200);
+    check_none_is_refused_a_day_later(rig).await;
+}
+
+async fn check_none_is_refused_a_day_later(rig: &Rig) {
+    sleep(ms(330_000)).await;
+    rig.fleet.addresses().for_each(|address| rig.fleet.kill(address));
+    sleep(ms(24 * 3_600_000 + 60_000)).await;
+    rig.restart_node().await;
+    assert_eq!(attempt(rig, 13, (Some(13), None)).await, 200);
+    assert_eq!(attempt(rig, 14, (None, Some(1))).await, 200);
 }
 
 #[test]
@@ -150,7 +160,7 @@ fn none_is_refused_if_the_deletion_could_keep_every_receipt() {
 }
 
 #[test]
-fn no_resend_is_refused_if_the_missing_receipts_would_have_expired() {
+fn no_first_attempt_is_refused_if_the_missing_receipts_would_have_expired() {
     tell_afresh(async |rig| {
         fill(rig).await;
         rig.replace(rig.slots().last().unwrap(), None);
@@ -160,6 +170,9 @@ fn no_resend_is_refused_if_the_missing_receipts_would_have_expired() {
             sleep(ms(5_000)).await;
         }
         assert_eq!(rig.delete(NAME).await, 200);
-        assert_eq!(attempt(rig, 13, (Some(13), None)).await, 200);
+        assert_eq!(attempt(rig, 4, (Some(4), None)).await, 503);
+        assert_eq!(attempt(rig, 15, (None, Some(0))).await, 200);
+        assert_eq!(attempt(rig, 16, (None, None)).await, 200);
+        check_none_is_refused_a_day_later(rig).await;
     });
 }
