@@ -352,11 +352,11 @@ fn legal_holds_that_were_made_of_each_other_can_both_be_purged() {
             client.manage("POST", format!("/v2/namespaces/{name}"), body)
         };
         let remove = async |name| {
-            for change in [Operation::SetReadOnly(false), Operation::Delete] {
-                let attempt =
-                    client.attempt(0, name, &change, Some(client.unique()), CALM_PATIENCE).await;
-                assert_eq!(attempt, Attempt::Answered(Answer::Yes));
-            }
+            let (lift, key) = (Operation::SetReadOnly(false), Some(client.unique()));
+            let lifted = client.send_numbered(0, name, &lift, 0, CALM_PATIENCE).await;
+            assert_eq!(lifted, Attempt::Answered(Answer::Yes));
+            let deleted = client.attempt(0, name, &Operation::Delete, key, CALM_PATIENCE).await;
+            assert_eq!(deleted, Attempt::Answered(Answer::Yes));
         };
         let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_segments(it)));
         hold("first", NAME).await;
