@@ -292,6 +292,23 @@ fn a_change_that_was_refused_stops_its_earlier_attempts() {
     );
 }
 
+/// The status and the text of the reply to a change with no header, whose client has hung up.
+async fn send_abandoned(client: &Client, change: &Operation) -> (u16, String) {
+    struct Closed;
+    #[async_trait::async_trait]
+    impl freshet_server::Probe for Closed {
+        async fn is_client_there(&self) -> bool {
+            false
+        }
+    }
+    let (fleet, node) = (&client.fleet, client.any_node());
+    let (host, node) = (fleet.computer(node).unwrap().host(), fleet.node(node).unwrap());
+    let request = freshet_simulation::wire::Call::of(OTHER, change).into_request(None);
+    let sender = freshet_server::Sender::new(Closed);
+    let reply = host.spawn(async move { node.handle_from(Some(&sender), request).await }).await;
+    (reply.status().as_u16(), String::from_utf8_lossy(reply.body()).into())
+}
+
 #[test]
 fn a_late_attempt_with_neither_header_is_dropped_and_a_repeat_under_a_key_is_applied() {
     for meanwhile in Meanwhile::ALL {
@@ -307,9 +324,13 @@ fn a_late_attempt_with_neither_header_is_dropped_and_a_repeat_under_a_key_is_app
                 send(&write).await;
                 send(&remove(1)).await;
                 meanwhile.happen(client).await;
-                let late = client.send_abandoned(client.any_node(), OTHER, &write, None).await;
+                let (status, text) = send_abandoned(client, &write).await;
                 // A router that has only just met the owner probes first, and finds its client gone.
-                assert!(matches!(late, Attempt::Refused(409 | 503)), "{meanwhile:?}: {late:?}");
+                let failed_probe = !matches!(meanwhile, Meanwhile::Release)
+                    && status == 503
+                    && text.contains("did not answer a probe");
+                let is_duplicate = status == 409 && text.contains("a late duplicate");
+                assert!(is_duplicate || failed_probe, "{meanwhile:?}: {status} {text}");
                 let late =
                     client.attempt(client.any_node(), OTHER, &write, None, CALM_PATIENCE).await;
                 assert_eq!(
