@@ -332,7 +332,9 @@ impl Worker {
         };
         let (mut due, mut node, mut retry_count) = (arrival.due, arrival.node, 0);
         loop {
-            let numbered = (*resends > 0).then(|| with_retry_count(request, retry_count));
+            // With no count, the second deletion of an id could be refused as a duplicate.
+            let numbered =
+                (*resends > 0 || record.is_write()).then(|| with_retry_count(request, retry_count));
             let (attempt, request) =
                 (Record { due, ..record }, numbered.as_deref().unwrap_or(request));
             let (window, mut reply) = self.sender.send(&attempt, node, request).await;
