@@ -144,21 +144,16 @@ impl Remote {
         self.settle_change(method, path, Bytes::new()).await
     }
 
-    /// Its attempts are counted, since a node that lacks some receipts applies only a first one.
     async fn settle_change(&self, method: &str, path: &str, body: Bytes) -> Result<Reply> {
-        let (client, attempts) = (self.with_new_key(), AtomicU64::new(0));
-        let attempt = async || {
-            let count = attempts.fetch_add(1, Relaxed).to_string();
-            let client = client.clone().with_header("x-stainless-retry-count", &count);
-            client.send(method, path, body.clone()).await
-        };
+        let call = self.new_call();
+        let attempt = || call.send(call.client.clone(), method, path, body.clone());
         resend(self.patience, self.patience, &self.resends, attempt).await
     }
 
-    fn with_new_key(&self) -> Client {
-        self.client
-            .clone()
-            .with_header("idempotency-key", &format!("{:032x}", rand::random::<u128>()))
+    fn new_call(&self) -> KeyedCall {
+        let key = format!("{:032x}", rand::random::<u128>());
+        let client = self.client.clone().with_header("idempotency-key", &key);
+        KeyedCall { client, in_doubt: AtomicU64::new(0) }
     }
 
     pub async fn query(&self, name: &Name, query: &Value) -> Result<Reply> {
@@ -169,27 +164,19 @@ impl Remote {
     /// All attempts share one idempotency key, so none can land on top of a later write.
     /// A 413 is returned only if no attempt can have been applied, so its rows may go under other keys.
     pub async fn write(&self, name: &Name, body: Bytes) -> Result<Reply> {
-        let client = self.with_new_key();
-        let path = format!("/v2/namespaces/{name}");
-        // After a deletion that could not keep its receipts, a node applies only what cannot be a resend.
-        // So the count is of the earlier attempts that may have been applied.
-        let (in_doubt, was_too_slow) = (AtomicU64::new(0), AtomicBool::new(false));
+        let (call, was_too_slow) = (self.new_call(), AtomicBool::new(false));
+        let (path, in_doubt) = (format!("/v2/namespaces/{name}"), &call.in_doubt);
         let attempt = async || {
             // One that is in doubt must not wait, or it could outlast its key.
             let waits = was_too_slow.load(Relaxed) && in_doubt.load(Relaxed) == 0;
             let _turn = if waits { Some(self.narrow_link.lock().await) } else { None };
-            let count = in_doubt.load(Relaxed).to_string();
-            let mut client = client.clone().with_header("x-stainless-retry-count", &count);
+            let mut client = call.client.clone();
             // An attempt that follows one in doubt gets no longer, or it could outlast their key.
             if in_doubt.load(Relaxed) == 0 {
                 client = client.with_timeout(time_to_send(body.len()));
             }
-            let reply = client.send("POST", &path, body.clone()).await;
-            // A 408 says that the body never arrived in full.
-            let status = reply.as_ref().ok().map(|it| it.status);
-            was_too_slow.fetch_or(status == Some(408), Relaxed);
-            in_doubt.fetch_add(u64::from(!matches!(status, Some(408 | 429))), Relaxed);
-            let reply = reply?;
+            let reply = call.send(client, "POST", &path, body.clone()).await?;
+            was_too_slow.fetch_or(reply.status == 408, Relaxed);
             let is_forged = reply.status == 200 && json_of(&reply)["rows_affected"].is_null();
             ensure!(!is_forged, NOT_A_NODE);
             Ok(reply)
@@ -220,6 +207,27 @@ impl Remote {
             client.send(method, path, body.clone())
         })
         .await
+    }
+}
+
+/// The attempts at one change, which share an idempotency key.
+struct KeyedCall {
+    client: Client,
+    /// How many may have been applied.
+    in_doubt: AtomicU64,
+}
+
+impl KeyedCall {
+    /// A node that lacks some receipts applies only what cannot be a resend. So an attempt's count is of
+    /// the earlier ones that are in doubt.
+    async fn send(&self, client: Client, method: &str, path: &str, body: Bytes) -> Result<Reply> {
+        let count = self.in_doubt.load(Relaxed).to_string();
+        let client = client.with_header("x-stainless-retry-count", &count);
+        let reply = client.send(method, path, body).await;
+        // A 408 says that the body never arrived in full.
+        let did_nothing = reply.as_ref().is_ok_and(|it| matches!(it.status, 408 | 429));
+        self.in_doubt.fetch_add(u64::from(!did_nothing), Relaxed);
+        reply
     }
 }
 
