@@ -145,6 +145,11 @@ impl Client {
         }
     }
 
+    /// What is sent for `operation`, with neither a key nor a count.
+    pub fn plain_request(namespace: &str, operation: &Operation) -> http::Request<bytes::Bytes> {
+        Call::of(namespace, operation).into_request(None)
+    }
+
     /// One attempt at one node, unrecorded.
     pub async fn attempt(
         &self,

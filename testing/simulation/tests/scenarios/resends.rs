@@ -303,7 +303,7 @@ async fn send_abandoned(client: &Client, change: &Operation) -> (u16, String) {
     }
     let (fleet, node) = (&client.fleet, client.any_node());
     let (host, node) = (fleet.computer(node).unwrap().host(), fleet.node(node).unwrap());
-    let request = freshet_simulation::wire::Call::of(OTHER, change).into_request(None);
+    let request = Client::plain_request(OTHER, change);
     let sender = freshet_server::Sender::new(Closed);
     let reply = host.spawn(async move { node.handle_from(Some(&sender), request).await }).await;
     (reply.status().as_u16(), String::from_utf8_lossy(reply.body()).into())
