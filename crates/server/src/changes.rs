@@ -105,7 +105,7 @@ impl Changes<'_> {
             request.may_be_copied = identity::may_have_been_copied(operation, headers);
             return Box::pin(self.fetch(request, token, (arrival, sender))).await;
         }
-        request.may_be_copied = identity::may_be_copied(operation, headers);
+        request.may_be_copied = identity::may_be_copied(operation, head);
         let can_defer = deferrals.is_allowed(headers);
         if can_defer && let Some(cause) = Box::pin(self.cause_to_defer(&request, head)).await {
             match self.defer_with_room(&request, head, cause, arrival).await {
@@ -181,12 +181,13 @@ impl Changes<'_> {
         token: &Token,
         (arrival, sender): (Arrival, Option<&Sender>),
     ) -> Reply {
-        if let Err(refusal) = self.deferrals.take_up(&mut request, token).await {
-            return refusal;
-        }
+        let known = match self.deferrals.take_up(&mut request, token).await {
+            Ok(age) => Probes { token_age: Some(age), ..Probes::default() },
+            Err(refusal) => return refusal,
+        };
         let host = &self.router.owner.host;
         let reply = loop {
-            let reply = self.route(&mut request, Probes::default(), (arrival, sender)).await;
+            let reply = self.route(&mut request, known.clone(), (arrival, sender)).await;
             let pause = reply.retry_after.unwrap_or_default().max(LEAST_PAUSE);
             let has_time = host.now() + pause < arrival.received + WAIT_FOR_ROOM;
             if reply.status != 429 || !token.waits || !has_time {
@@ -211,7 +212,7 @@ impl Changes<'_> {
             request.probes = match sender {
                 Some(sender) => Some(Probes { readings: sender.readings(), passed, ..known }),
                 // There is no connection to probe.
-                None => (known.can_defer || known.is_proxied)
+                None => (known != Probes::default())
                     .then(|| Probes { passed: MAX_PROBES, ..known.clone() }),
             };
             let reply = self.router.route(request, arrival).await;
@@ -243,7 +244,8 @@ impl Changes<'_> {
 fn cause_to_defer_untried(operation: Operation, head: &Head) -> Option<Cause> {
     match operation {
         Operation::Delete | Operation::StartCopy => Some(Cause::Operation),
-        _ => identity::runtime_copies(&head.headers).then_some(Cause::MayBeDuplicate),
+        _ if identity::runtime_copies(&head.headers) => Some(Cause::MayBeDuplicate),
+        _ => identity::is_proxied(head).then_some(Cause::Operation),
     }
 }
 

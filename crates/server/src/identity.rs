@@ -71,9 +71,14 @@ fn is_from(headers: &HeaderMap, language: &str) -> bool {
 }
 
 /// Whether this attempt is taken for one that may be sent twice, unknown to the SDK's count. HTTP lets any
-/// transport or proxy do that to a DELETE.
-pub(crate) fn may_be_copied(operation: Operation, headers: &HeaderMap) -> bool {
-    operation == Operation::Delete || runtime_copies(headers) || is_old_java_sdk(headers)
+/// transport or proxy do that to a DELETE, and a proxy can be set to do it to anything. That is assumed of a
+/// resend whose SDK has its new calls deferred.
+pub(crate) fn may_be_copied(operation: Operation, head: &Head) -> bool {
+    let headers = &head.headers;
+    operation == Operation::Delete
+        || runtime_copies(headers)
+        || is_old_java_sdk(headers)
+        || retry_count(headers) > Some(0) && fetches_answers(headers) && is_proxied(head)
 }
 
 /// The same for the first attempt of a deferred change, by the headers of its fetch. That matters only just after
@@ -110,8 +115,10 @@ pub(crate) fn runtime_copies(headers: &HeaderMap) -> bool {
 /// Whether the request shows that a proxy has passed it on. Unless told otherwise, nginx adds no header, but
 /// speaks HTTP/1.0.
 pub(crate) fn is_proxied(head: &Head) -> bool {
-    let signs = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
-    head.version == Version::HTTP_10 || signs.iter().any(|name| head.headers.contains_key(*name))
+    let signs = ["forwarded", "x-forwarded-", "x-real-ip", "x-envoy-", "cdn-loop"];
+    let is_sign =
+        |name: &HeaderName| name == "via" || signs.iter().any(|it| name.as_str().starts_with(it));
+    head.version == Version::HTTP_10 || head.headers.keys().any(is_sign)
 }
 
 /// Whether the client appends a relative address to its base URL, and not to that of its request.
@@ -148,6 +155,7 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
             request: hash().await,
             retry_count,
             may_be_copied: request.may_be_copied,
+            can_defer: request.probes.as_ref().is_some_and(|it| it.can_defer),
         },
         (None, None) => {
             Identity::Anonymous { request: alias(hash().await), reach: reach(request.operation) }

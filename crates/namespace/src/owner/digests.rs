@@ -182,8 +182,11 @@ pub(crate) async fn find_earlier(
 
 /// Whether the resend of this first attempt would pass for that of an earlier call. It must then be deferred, and not refused.
 pub(crate) async fn would_stop_resend(tenure: &Tenure, first: Identity, deadline: Instant) -> bool {
-    let Identity::Numbered { request, retry_count: 0, may_be_copied } = first else { return false };
-    let resend = Identity::Numbered { request, retry_count: 1, may_be_copied };
+    let Identity::Numbered { request, retry_count: 0, may_be_copied, can_defer: true } = first
+    else {
+        return false;
+    };
+    let resend = Identity::Numbered { request, retry_count: 1, may_be_copied, can_defer: false };
     matches!(find_earlier(tenure, resend, deadline).await, Ok(Some(_)))
 }
 

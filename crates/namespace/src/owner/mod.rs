@@ -304,7 +304,6 @@ impl Owner {
     ) -> Result<WriteOutcome, Failure> {
         let outcome = self.writer.write(call, request, identity, first).await;
         if matches!(outcome, Err(Failure::Error(Error::Overloaded { .. })))
-            && call.presence.is_some_and(|it| it.can_defer)
             && digests::would_stop_resend(&self.tenure, identity, call.deadline).await
         {
             return Err(Error::Overtaken.into());

@@ -75,7 +75,7 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
                 verdict => verdict,
             }
         }
-        Identity::Numbered { request, retry_count, may_be_copied } => {
+        Identity::Numbered { request, retry_count, may_be_copied, .. } => {
             match judge_count(table.numbered(request, now), retry_count, may_be_copied)? {
                 Verdict::Ambiguous(_) if table.last_changes.is_repeatable(request) => {
                     Verdict::Apply
@@ -225,7 +225,12 @@ pub(crate) fn filed_as(
     // The answer may have been drawn from the state before a change that its receipt would follow.
     let is_outdated = table.last_changes.any_since(reach, arrived)
         || *verdict == Verdict::Repeated && answer.is_err();
-    let outdated = Identity::Numbered { request, retry_count: OUTDATED, may_be_copied: false };
+    let outdated = Identity::Numbered {
+        request,
+        retry_count: OUTDATED,
+        may_be_copied: false,
+        can_defer: false,
+    };
     if is_outdated { outdated } else { identity }
 }
 
@@ -295,7 +300,12 @@ mod tests {
     }
 
     fn numbered(retry_count: u8) -> Identity {
-        Identity::Numbered { request: RequestHash(1), retry_count, may_be_copied: false }
+        Identity::Numbered {
+            request: RequestHash(1),
+            retry_count,
+            may_be_copied: false,
+            can_defer: false,
+        }
     }
 
     fn keyed(request: u128) -> Identity {

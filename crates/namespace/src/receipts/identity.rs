@@ -39,6 +39,8 @@ pub enum Identity {
         retry_count: u8,
         /// Whether its client's transport may send it twice, with the same count.
         may_be_copied: bool,
+        /// Whether it is a first attempt whose repeats are deferred.
+        can_defer: bool,
     },
 }
 
@@ -81,10 +83,14 @@ impl Identity {
         self.key_of_whole_call().map(|key| alias(key).0)
     }
 
-    /// Whether an earlier attempt at it may be in the network. Its answer must then leave a receipt
+    /// Whether an earlier attempt at it, or a copy that could be stopped, may be in the network.
+    /// Its answer must then leave a receipt
     /// even if nothing changed, or that attempt could be applied once the namespace has moved on.
     pub fn may_be_resend(self) -> bool {
-        !matches!(self, Self::Numbered { retry_count: 0, may_be_copied: false, .. })
+        !matches!(
+            self,
+            Self::Numbered { retry_count: 0, may_be_copied: false, can_defer: false, .. }
+        )
     }
 
     /// If its count is above 0, or its client may have used its key for an earlier call: the hashes
@@ -106,7 +112,10 @@ impl Identity {
 
     /// Whether its key or its count says so.
     pub fn shows_resend(self) -> bool {
-        self.may_be_resend() && !matches!(self, Self::Anonymous { .. })
+        !matches!(
+            self,
+            Self::Numbered { retry_count: 0, may_be_copied: false, .. } | Self::Anonymous { .. }
+        )
     }
 
     /// Whether it has a count of 0, or neither a count nor a key.

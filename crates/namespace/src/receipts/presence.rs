@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 use freshet_model::Error;
+use freshet_storage::age::{Age, AgeClock};
 use serde::{Deserialize, Serialize};
 
 /// A probe is out of date once its namespace has moved. A change whose client has passed this many goes through.
@@ -30,7 +31,7 @@ pub struct ClockReading {
 }
 
 /// What a router knows of the connection that a change came on.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Probes {
     /// The connection was open after each of these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -44,6 +45,9 @@ pub struct Probes {
     /// Whether the change shows that its connection is a proxy's, which passes any probe.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_proxied: bool,
+    /// If it is a fetch: how long before that its call was deferred.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_age: Option<Duration>,
 }
 
 /// The same, by this node's clock.
@@ -51,26 +55,47 @@ pub struct Probes {
 pub struct Presence {
     open_after: Option<Instant>,
     probes_passed: u8,
-    pub(crate) can_defer: bool,
     pub(crate) is_proxied: bool,
+    /// If it is a fetch: when it arrived, and how old its call was by then.
+    call_age: Option<(Instant, Duration)>,
 }
 
 impl Presence {
-    /// What `probes` show to the process that has this id.
-    pub fn new(probes: &Probes, process_id: u64) -> Self {
+    /// What `probes` show to the process that has this id, at which a change `arrived` after its router had `waited`.
+    pub fn new(probes: &Probes, process_id: u64, (arrived, waited): (Instant, Duration)) -> Self {
         let ours = probes.readings.iter().find(|reading| reading.process_id == process_id);
         let open_after = ours.map(|reading| Instant::after_boot(reading.elapsed));
         Self {
             open_after,
             probes_passed: probes.passed,
-            can_defer: probes.can_defer,
             is_proxied: probes.is_proxied,
+            call_age: probes.token_age.map(|age| (arrived, age + waited)),
         }
     }
 
     /// Whether the client has been shown to be there in the `span` before `now`.
     pub fn was_there_within(self, span: Duration, now: Instant) -> bool {
         self.open_after.is_some_and(|it| it + span >= now) || self.probes_passed >= MAX_PROBES
+    }
+
+    /// Refuses a first attempt unless its call began after the last receipt that is missing was `issued`.
+    pub(crate) fn check_began_after(
+        self,
+        issued: Age,
+        clock: AgeClock,
+        now: Instant,
+    ) -> Result<(), Error> {
+        match self.call_age.map(|(arrived, age)| age + (now - arrived)) {
+            // A namespace's age never gains on real time.
+            Some(age) if issued + age >= clock.age_at(now) => Err(Error::Ambiguous),
+            None if self.is_proxied => Err(Error::Overloaded {
+                reason: "this namespace has lost the record of its latest changes, and a proxy may \
+                         still hold a duplicate of one: try again in five minutes, or at a node itself"
+                    .into(),
+                retry_after: Duration::from_secs(5),
+            }),
+            _ => self.check_after(clock.time_of(issued)),
+        }
     }
 
     /// Refuses the attempt unless its client was there after another may have been `answered`.

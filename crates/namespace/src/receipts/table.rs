@@ -190,8 +190,12 @@ mod tests {
         retry_count: None,
         origin: KeyOrigin::Client,
     };
-    const NUMBERED: Identity =
-        Identity::Numbered { request: RequestHash(4), retry_count: 0, may_be_copied: false };
+    const NUMBERED: Identity = Identity::Numbered {
+        request: RequestHash(4),
+        retry_count: 0,
+        may_be_copied: false,
+        can_defer: false,
+    };
 
     #[test]
     fn a_table_that_is_full_of_keys_refuses_only_keys_until_they_expire() {

@@ -11,6 +11,7 @@
 //! - any from a JavaScript runtime that may send it twice;
 //! - one that repeats a recent request, since it may be a late copy of that;
 //! - a deletion, since HTTP lets transports and proxies send a DELETE twice;
+//! - any that fits a token and comes through a proxy, which may be set to send it twice;
 //! - a copy, whose resend must go on with that very copy, and not with one that was abandoned;
 //! - one that would be refused, since its resend could pass for a duplicate of an earlier call.
 //!
@@ -18,6 +19,8 @@
 
 mod held;
 mod token;
+
+use std::time::Duration;
 
 use freshet_cluster::{Cluster, FORMAT_5, FORMAT_6, FORMAT_7, Role, Service, Standing, Wire};
 use freshet_governor::{Governor, Tenant};
@@ -163,9 +166,14 @@ impl Deferrals {
         });
     }
 
-    /// Makes `fetch` the change that its `token` stands for.
-    pub(crate) async fn take_up(&self, fetch: &mut Request, token: &Token) -> Result<(), Reply> {
-        fetch.is_token_old = token.is_old(&self.host, &self.cluster).await;
+    /// Makes `fetch` the change that its `token` stands for, and says how old that is.
+    pub(crate) async fn take_up(
+        &self,
+        fetch: &mut Request,
+        token: &Token,
+    ) -> Result<Duration, Reply> {
+        let age = token.age(&self.host, &self.cluster).await;
+        fetch.is_token_old = age > token::OLD_AFTER;
         if fetch.is_token_old && !self.cluster.view().roster.all_have(FORMAT_6) {
             return Err(given_up("its address has expired"));
         }
@@ -193,7 +201,7 @@ impl Deferrals {
         fetch.was_deferred = true;
         // The answer is wrapped, which takes its plain text.
         (fetch.gzipped, fetch.accepts_gzip) = (token.gzipped, false);
-        Ok(())
+        Ok(age)
     }
 }
 

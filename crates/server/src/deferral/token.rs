@@ -27,7 +27,7 @@ use crate::keys::Grant;
 
 /// A token is old from a minute before the receipt of its key can end. It then gets the answer that it
 /// had, if that is remembered, but applies nothing. So no late fetch repeats the change.
-const OLD_AFTER: Duration = Duration::from_secs(240);
+pub(super) const OLD_AFTER: Duration = Duration::from_secs(240);
 
 /// A change that waits to be fetched.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,14 +112,14 @@ impl Token {
         encoding::read(plain, &[]).ok()
     }
 
-    /// Judged by its issuer's own monotonic clock. Only if that cannot be read do times of day count.
-    pub(super) async fn is_old(&self, host: &Host, cluster: &Cluster) -> bool {
+    /// By its issuer's own monotonic clock. Only if that cannot be read do times of day count.
+    pub(super) async fn age(&self, host: &Host, cluster: &Cluster) -> Duration {
         if let Some((node, issued)) = self.issuer
             && let Some(uptime) = cluster.uptime_of(node).await
         {
-            return uptime > issued + OLD_AFTER;
+            return uptime.saturating_sub(issued);
         }
-        host.wall_time().saturating_sub(self.issued_ms) > OLD_AFTER.as_millis() as i64
+        Duration::from_millis(host.wall_time().saturating_sub(self.issued_ms).max(0) as u64)
     }
 }
 

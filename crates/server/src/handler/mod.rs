@@ -254,7 +254,8 @@ impl Owner {
     /// Makes a change, unless its router must first show the [`Presence`] of its client.
     async fn change(&self, work: &mut Work<'_>) -> Result<Reply, Failure> {
         let (context, request) = (self.namespaces.context(), work.request);
-        let presence = |probes| Presence::new(probes, context.process_id);
+        let held = (work.call.arrived, work.attempt.waited);
+        let presence = |probes| Presence::new(probes, context.process_id, held);
         work.call.presence = request.probes.as_ref().map(presence);
         let mut facts = Facts::default();
         let may_be_abandoned = work.call.presence.zip(work.attempt.unwatched_until).is_some_and(

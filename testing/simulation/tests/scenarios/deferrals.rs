@@ -517,3 +517,40 @@ fn a_lone_node_that_stops_awaits_no_fetch_once_its_port_is_closed() {
         },
     );
 }
+
+#[test]
+fn a_small_write_or_a_resend_that_a_known_proxy_sends_again_takes_effect_once() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = json!({"upsert_rows": [{"id": 1}]});
+            let proxied = || Request::post(PATH).header("x-forwarded-host", "example.com");
+            let post = |count| send(client, 0, from_sdk(proxied(), "js", count), &write);
+            location(post(0).await);
+            assert_eq!(ids(client).await, None);
+            assert_eq!(fetch(client, 1, &location(post(0).await)).await, 200);
+            for status in [200, 503] {
+                change(client, remove(1)).await;
+                assert_eq!(post(1).await.status(), status);
+            }
+            assert_eq!(ids(client).await, Some(vec![]));
+        },
+    );
+}
+
+#[test]
+fn a_late_copy_of_a_first_attempt_that_was_refused_is_not_applied() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = json!({"deletes": [1]});
+            change(client, upsert(client, [1], 0)).await;
+            change(client, Operation::SetReadOnly(true)).await;
+            assert_eq!(post(client, &write, 0).await.status(), 400);
+            change(client, Operation::SetReadOnly(false)).await;
+            let location = location(post(client, &write, 0).await);
+            assert_eq!(ids(client).await, Some(vec![1]));
+            assert_eq!((fetch(client, 0, &location).await, ids(client).await), (200, Some(vec![])));
+        },
+    );
+}

@@ -321,3 +321,39 @@ fn a_copy_of_a_deferred_call_that_was_refused_is_not_applied_later() {
         assert_eq!(client.insist(0, "held", &READ).await.0, before);
     });
 }
+
+/// A proxy passes every probe.
+#[test]
+fn behind_a_proxy_no_late_first_attempt_brings_back_a_namespace_whose_log_was_lost() {
+    use http::Request;
+
+    use super::deferrals::{from_sdk, location, send};
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let body = json!({"upsert_rows": [{"id": 20, "vector": [1, 2, 3, 4]}], "distance_metric": "euclidean_squared"});
+            let post = || Request::post("/v2/namespaces/broken");
+            let sdk = |request: http::request::Builder, count| {
+                send(client, 0, from_sdk(request.header("via", "1.1 proxy"), "js", count), &body)
+            };
+            let keyed = |count| sdk(post().header("idempotency-key", 1_001), count);
+            let mut old = String::new();
+            let resends = async {
+                old = location(sdk(post(), 0).await);
+                let (keyed, fetch) = tokio::join!(keyed(1), sdk(Request::get(&old), 1));
+                assert!(keyed.status() == 200 && fetch.status() == 200);
+                Attempt::Answered(Answer::Yes)
+            };
+            delete_after_a_loss(client, FIRST_KEY, resends).await;
+            keyed(0).await;
+            sdk(Request::get(&old), 0).await;
+            assert_eq!(client.insist(0, "broken", &READ).await.0, Answer::Absent);
+            let new_key = || sdk(post().header("idempotency-key", 1_004), 0);
+            assert_eq!(new_key().await.status(), 429);
+            let new = location(sdk(post(), 0).await);
+            assert_eq!(sdk(Request::get(new), 0).await.status(), 200);
+            sleep(ms(300_000)).await;
+            assert_eq!(new_key().await.status(), 200);
+        },
+    );
+}

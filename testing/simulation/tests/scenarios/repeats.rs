@@ -216,3 +216,17 @@ fn a_refused_write_can_be_repeated_unless_its_own_rows_have_changed() {
         },
     );
 }
+
+/// That is what an SDK which sends no count does after a lost reply.
+#[test]
+fn a_plain_repeat_does_not_bring_back_a_deleted_namespace() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = upsert(client, [1], 0);
+            apply_plain(client, &write).await;
+            apply(client, &Operation::Delete, 0).await;
+            assert_eq!((send_plain(client, &write).await, ids(client).await), (REPEATED, None));
+        },
+    );
+}

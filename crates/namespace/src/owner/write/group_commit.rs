@@ -246,36 +246,32 @@ impl GroupCommit {
         &self,
         presence: Option<Presence>,
         identity: Identity,
+        verdict: &Verdict,
     ) -> Result<(), Error> {
-        let Tenure { context, clock, .. } = &*self.tenure;
         let Some(presence) = presence else { return Ok(()) };
-        let receipts = &self.sequencer.receipts;
-        let repeated = match identity {
-            Identity::Anonymous { request, .. } => {
-                let last =
-                    receipts.dated(request, self.tenure.age()).map(|(_, (issued, _))| issued).max();
-                // A hold that refused it may have been lifted, and no probe would show that it is late.
-                let (changes, is_proxied) = (&receipts.last_changes, presence.is_proxied);
-                if is_proxied
-                    && last.is_some_and(|it| changes.any_since(Reach::Settings, it))
-                    && !changes.is_repeatable(request)
-                {
-                    return Err(Error::Repeated);
-                }
-                last
-            }
-            Identity::Numbered { request, .. }
-                if presence.can_defer
-                    && receipts.dated(request, self.tenure.age()).next().is_some() =>
-            {
-                return Err(Error::Overtaken);
-            }
-            _ => None,
+        let (receipts, clock, now) =
+            (&self.sequencer.receipts, self.tenure.clock, self.tenure.age());
+        if let Some(end) = receipts.end_of_gap().filter(|_| receipts.has_gap(now)) {
+            presence.check_began_after(end, clock, self.tenure.context.host.now())?;
+        }
+        let (Identity::Anonymous { request, .. } | Identity::Numbered { request, .. }) = identity
+        else {
+            return Ok(());
         };
-        let answered = receipts.end_of_gap().max(repeated).map(|it| clock.time_of(it));
-        let is_recent =
-            |it: &Instant| context.host.now() < *it + context.settings.idempotency_window;
-        answered.filter(is_recent).map_or(Ok(()), |answered| presence.check_after(answered))
+        let answers = receipts.dated(request, now).map(|(_, (issued, _))| issued);
+        let Some(answered) = answers.max() else { return Ok(()) };
+        if let Identity::Numbered { can_defer, .. } = identity {
+            return if can_defer { Err(Error::Overtaken) } else { Ok(()) };
+        }
+        // A hold that refused it may have been lifted, or a deletion by filter have been meant for its rows.
+        let changes = &receipts.last_changes;
+        let matters = *verdict == Verdict::Repeated
+            || changes.any_since(Reach::Settings, answered) && !changes.is_repeatable(request);
+        if presence.is_proxied && matters {
+            // No probe would show that it is late.
+            return Err(Error::Repeated);
+        }
+        presence.check_after(clock.time_of(answered))
     }
 
     /// Whether by the receipts at hand an SDK's `request` has been applied, or could have been.
@@ -294,9 +290,9 @@ impl GroupCommit {
         let unchanged = match &submission.content {
             Content::Unchanged(answer, _) => answer.clone(),
             Content::Start => {
-                let started = verdict
-                    .check_applies()
-                    .and_then(|()| self.check_presence(submission.presence, submission.identity));
+                let started = verdict.check_applies().and_then(|()| {
+                    self.check_presence(submission.presence, submission.identity, &verdict)
+                });
                 return Some(started.map(|()| {
                     self.sequencer.record_start(submission.identity, self.tenure.age())
                 }));
@@ -305,17 +301,12 @@ impl GroupCommit {
                 match self.prepare((write, submission.identity), &verdict, reply).await {
                     Ok(Prepared::Later) => return None,
                     Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
-                    // A deletion by filter may have been meant for its rows, and no probe would show that it is late.
-                    Ok(Prepared::Change(..))
-                        if verdict == Verdict::Repeated
-                            && submission.presence.is_some_and(|it| it.is_proxied) =>
-                    {
-                        Err(Error::Repeated)
-                    }
                     Ok(Prepared::Change(schema, resolved)) => {
                         let candidate =
                             Candidate { schema, resolved, identity: submission.identity };
-                        match self.admit(candidate, submission, reply) {
+                        let checked =
+                            self.check_presence(submission.presence, submission.identity, &verdict);
+                        match checked.and_then(|()| self.admit(candidate, submission, reply)) {
                             Ok(outcome) => return Some(Ok(outcome)),
                             refusal => refusal,
                         }
@@ -403,7 +394,6 @@ impl GroupCommit {
 
     /// Nothing waits here, so the client is still there when its batch gets its place.
     fn admit(&mut self, candidate: Candidate, submission: &Submission, reply: &Reply) -> Answer {
-        self.check_presence(submission.presence, submission.identity)?;
         let (tenure, context) = (&self.tenure, &self.tenure.context);
         let confirm = || {
             context.cluster.last_pause().check_change_held_since(submission.arrived)?;

@@ -219,7 +219,7 @@ impl Writer {
         let verdict = paused.group_commit.judge_with(salvage, identity, &earlier).await;
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
-                paused.group_commit.check_presence(call.presence, identity)?;
+                paused.group_commit.check_presence(call.presence, identity, &Verdict::Apply)?;
                 let description = describe.await?;
                 return self
                     .apply(call, identity, salvage.lost.clone(), paused, description, change)
