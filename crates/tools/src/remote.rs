@@ -367,3 +367,29 @@ mod tests {
         assert!(began.elapsed() <= MAX_DOUBT);
     }
 }
+
+#[cfg(test)]
+mod count_tests {
+    use std::io::{BufRead, BufReader, Write};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_change_counts_only_the_attempts_that_are_in_doubt() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let answer = move |status: u16| {
+            let (mut stream, _) = listener.accept().unwrap();
+            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let headers = "connection: close\r\ncontent-length: 0";
+            write!(stream, "HTTP/1.1 {status} \r\n{headers}\r\n\r\n").unwrap();
+            head.iter().find_map(|it| it.strip_prefix("x-stainless-retry-count: ")?.parse().ok())
+        };
+        let counts = tokio::task::spawn_blocking(move || [429, 503, 200].map(answer));
+        let client = Client::new(&url);
+        let (patience, (resends, narrow_link)) = (Duration::from_secs(60), Default::default());
+        Remote { client, patience, resends, narrow_link }.change("POST", "/").await.unwrap();
+        assert_eq!(counts.await.unwrap(), [Some(0u8), Some(0), Some(1)]);
+    }
+}

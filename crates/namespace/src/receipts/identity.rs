@@ -67,6 +67,8 @@ pub enum KeyOrigin {
         /// Whether that was so long ago that the key's receipt may have ended.
         is_old: bool,
     },
+    /// A node, for a copy in the background whose start has been judged.
+    Copy,
 }
 
 impl Identity {

@@ -4,7 +4,7 @@ use freshet_api as api;
 use freshet_governor::Reservation;
 use freshet_host::Lane;
 use freshet_model::{CopyKind, CopyRequest, Error, WriteOutcome};
-use freshet_namespace::{Call, Failure, Identity};
+use freshet_namespace::{Call, Failure, Identity, KeyOrigin};
 use freshet_ownership::Background;
 use futures::FutureExt;
 
@@ -86,10 +86,13 @@ impl Owner {
         identity: Identity,
         refusal: Option<Error>,
     ) -> Result<(WriteOutcome, i64), Failure> {
-        let (identity, starter) = match request.starts.as_deref() {
+        let (mut identity, starter) = match request.starts.as_deref() {
             Some(key) => (identity::of(&self.host, &request.of_copy(*key)).await, Some(identity)),
             None => (identity, None),
         };
+        if let Identity::Keyed { origin, .. } = &mut identity {
+            *origin = KeyOrigin::Copy;
+        }
         let background = Background { starter, may_begin: !request.is_token_old, refusal };
         self.namespaces.copy_in_background(call, copy, identity, background).await
     }
