@@ -3,8 +3,8 @@
 - **Status:** partly fixed
 - **Harm:** wrong answer
 - **Workaround:** Delete it again.
-- **Test:** `a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted`, `an_sdk_loads_a_namespace_again_at_once_after_a_deletion_that_lost_receipts`, `a_duplicate_deletion_whose_receipt_is_lost_spares_the_next_namespace`, `a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hung_up`; `a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace`, `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts`, `resends_are_refused_after_a_deletion_that_had_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
-- **Left:** If the receipt of a resend is lost or damaged, too large for the node, or in a log whose key is revoked, and the namespace is deleted within five minutes, its late first attempt is still applied if it has an `Idempotency-Key` (or is a deferred fetch) and a count of 0, and a proxy has kept its connection open. A node receives just the same from the new load, which must be let in. `a_late_first_attempt_with_a_key_does_not_bring_back_a_namespace_whose_log_was_lost` is expected to fail.
+- **Test:** `behind_a_proxy_no_late_first_attempt_brings_back_a_namespace_whose_log_was_lost`, `a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted`, `an_sdk_loads_a_namespace_again_at_once_after_a_deletion_that_lost_receipts`, `a_duplicate_deletion_whose_receipt_is_lost_spares_the_next_namespace`, `a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hung_up`; `a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace`, `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts`, `resends_are_refused_after_a_deletion_that_had_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
+- **Left:** If the receipt of a resend is lost or damaged, too large for the node, or in a log whose key is revoked, and the namespace is deleted within five minutes, its late first attempt is still applied if it has an `Idempotency-Key` and a count of 0, and a proxy that adds no header has kept its connection open. A node receives just the same from a new load that comes directly. Have the proxy add `X-Forwarded-For`. `a_late_first_attempt_with_a_key_does_not_bring_back_a_namespace_whose_log_was_lost` is expected to fail.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ That was harmless while a namespace was set aside only after five minutes, which
 
 ## Fix
 
-Such a deletion lists the log, and reads it 16 MiB at a time for its receipts alone. It need not once the namespace has been unable to load for five minutes, or if nodes have been dying in it for as long.
+Such a deletion lists the log, and reads it 16 MiB at a time for its receipts alone. It [may do without them](revoked_log_is_never_digested.md) once the namespace has been unable to load for five minutes.
 Its two tests were seen to fail without the fix, and to pass with it.
 
 That left the receipts which cannot be had: an entry or an object of receipts is lost or damaged, an entry is too large for the node, or the node has no room for the oldest.
@@ -27,12 +27,14 @@ unless it has a key and a count of 0. A count of 0 alone is refused too, but the
 A deletion, and the lifting of a hold, go by the same rule if an object of receipts is lost. `freshet import` [numbers its resends](import_resend_passes_the_gap.md), and so does `freshet erase`, whose purge a gap used to refuse.
 
 Whatever a gap lets through must first pass [a probe of its connection](../deferrals-and-probes.md), once for each connection. A new load passes it, and a first attempt that its client gave up does not.
+A proxy passes any probe. So a fetch must also have a token that is younger than the gap, and a client's own key gets a 429 until the gap ends if it [shows a proxy](refused_twin_is_applied.md#fix).
 
 ## Cost
 
 The deletion of such a namespace takes a listing, and a read of its backlog. If those fail or outlast the request, it gets a 503, for at most five minutes.
 
 For up to five minutes after a deletion that leaves a gap, an innocent resend gets a final 503, and so does a change with no retry count, or with no key from an SDK that cannot be deferred. A lost or damaged seal leaves a gap too, since it may have been an entry.
+Behind a proxy, calls with a key wait out the gap, and so does `freshet import`. Time with no owner does not age a gap, so a call that waits through a takeover just after the deletion may be told that its outcome is unknown.
 An earlier build keeps a gap but does not heed it, so the fix holds once the upgrade is complete.
 
 ## What failed
@@ -40,7 +42,7 @@ An earlier build keeps a gap but does not heed it, so the fix holds once the upg
 Refusing a key with no count after every gap was built, and mended `a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace`. But it failed three tests of [the repair by deletion](lost_receipts.md), whose new load
 sends just that. A node receives the same from both, and the record that could tell them apart is what the bucket lost. So that refusal was at first kept only where the bucket is sound. It [now holds in every gap](revoked_key_forgets_resends.md).
 
-A late first attempt with a key could only be stopped by refusing, for five minutes, either the deletion or every write of a client that cannot be deferred. The first is the repair, and the second is the load that follows it.
+A late first attempt with a key could only be stopped by refusing, for five minutes, either the deletion or every write of a client that cannot be deferred. The first is the repair, and the second is the load that follows it. That price is paid only behind a proxy, since a probe does the job elsewhere.
 Refusing its count of 0 and then taking its count of 1 was weighed. Two late attempts pass that, as they pass any exchange in which the client repeats nothing that the node has said.
 
 A block of receipts in each entry, which a small node could read by range, was weighed. It is a new format for the log, and helps only if one entry is too large for a node: not if the receipts are, nor if the bucket lost them.

@@ -17,12 +17,17 @@ The repeat of a refused change is applied if it undoes nothing and its connectio
 
 ## Fix
 
-If a request shows that it came through a proxy, its repeat gets a 409 once the settings have changed. The signs are HTTP/1.0, `Forwarded`, `Via`, `X-Forwarded-For`, `X-Forwarded-Proto` and `X-Real-IP`.
+If a request shows that it came through a proxy, its repeat gets a 409 once the settings have changed. The signs are HTTP/1.0, `Forwarded`, `Via`, `X-Forwarded-*`, `X-Real-IP`, `X-Envoy-*` and `CDN-Loop`.
 So such a client needs a key to repeat a change after it has lifted the hold.
-
-With no sign, a node receives the same as from a client that lifts the hold and repeats its change on purpose. That undoes nothing, and must work.
 
 The opposite mistake was fixed with it. A write that its quota had refused got a 409 after other rows were deleted to make room. An owner now remembers which rows have changed since a refusal, for up to 100,000 rows, and applies a repeat that writes none of them.
 
 A refused write can be repeated if other rows alone have changed, but not through such a proxy. A tester showed that its
 twin could otherwise follow a deletion by filter (twin_refused_by_quota_is_applied).
+
+## Why no node can fix the rest
+
+Take two histories. In one, a client's deletion is refused, it lifts the hold, and it deletes again. In the other, a relay holds a client's first attempt, passes on the resend and the lifting, and then sends what it held.
+The relay copies bytes, chooses its own times, and answers a probe with its own socket, so the node's input is the same in both. Nor can the node ask for more: a plain client follows no redirect and repeats nothing.
+So it applies both or neither. The first is a repeat that undoes nothing, which [is promised to work](../../docs/api/errors.md#from-other-clients-without-a-key).
+In the second, the call takes effect once, by the one attempt that had got no answer.

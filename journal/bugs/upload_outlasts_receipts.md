@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_resend_undoes_nothing_however_long_its_call_was_stuck` in `testing/simulation/tests/scenarios/resends.rs`; `a_resend_is_recognised_an_hour_after_its_namespace_was_released`, `a_resend_is_recognised_an_hour_later_by_another_node` in `testing/simulation/tests/scenarios/repeats.rs`; `a_late_resend_undoes_nothing_in_a_later_life_of_its_name_whoever_owns_that`, `a_digest_lasts_for_a_day_and_is_then_collected_unprompted` in `testing/simulation/tests/scenarios/digests.rs`
-- **Left:** `AsyncTurbopuffer` puts no time limit on an upload. If a large write's reply is lost, and the network then stalls its resend for over a day, the next resend is applied again, even under a key. Five minutes are enough if it has a key but no retry count, or if its receipt was [lost](deletion_forgets_receipts.md), as by a deletion under a revoked key, which a table in memory covered before the digests replaced it (revoked_log_is_never_digested). Limit the whole call, as with `asyncio.timeout(240)`. `a_resend_is_recognised_two_days_later` is expected to fail.
+- **Test:** `a_resend_undoes_nothing_however_long_its_call_was_stuck` in `testing/simulation/tests/scenarios/resends.rs`; `a_resend_is_recognised_an_hour_after_its_namespace_was_released`, `a_resend_is_recognised_an_hour_later_by_another_node` in `testing/simulation/tests/scenarios/repeats.rs`; `a_late_resend_undoes_nothing_in_a_later_life_of_its_name_whoever_owns_that`, `a_key_stops_a_repeat_for_a_day_whatever_its_count`, `new_keys_make_no_reads_of_what_their_owner_has_stored`, `a_digest_lasts_for_a_day_and_is_then_collected_unprompted` in `testing/simulation/tests/scenarios/digests.rs`
+- **Left:** `AsyncTurbopuffer` puts no time limit on an upload. If a large write's reply is lost, and the network then stalls its resend for over a day, the next resend is applied again, even under a key. Limit the whole call, as with `asyncio.timeout(240)`. `a_resend_is_recognised_two_days_later` is expected to fail.
 
 ## How it showed
 
@@ -17,12 +17,15 @@ Receipts last five minutes. The documents said that the SDKs' default timeouts k
 ## Fix
 
 Before receipts are dropped, a short hash of each goes into a [digest](../../docs/internals/formats.md#digests) in the bucket, which the head names for a day, through any deletion.
-An attempt whose count is above 0 looks there, and in the expired receipts that are not digested yet, before it is queued. If it finds its hash, it changes nothing.
+An attempt with its client's key, or a count above 0, looks there, and in the expired receipts that are not digested yet, before it is queued. If it finds its hash, it changes nothing.
+At first only the count led there, so a program that repeated a call under its key was stopped for only five minutes. [Lost receipts](revoked_log_is_never_digested.md) count for a day too.
 
 ## Cost
 
 A namespace that is written stores one more object about every five minutes, for which it reads its receipts back. That takes 16 bytes a change, times the merges that the change goes through, for a day.
-First attempts read nothing more. A resend reads one block of about 9 KB from each digest, or two with a key: a namespace has one digest for up to 4,096 changes a day, about ten at 20 a second, and 288 at most if it keeps one owner.
+First attempts with no key read nothing more. Once a namespace's clients send keys, its owner keeps what it stores in memory, and its digests in the block cache, so keys take reads only after a move or an eviction.
+At 4,000 changes a second a day's digests come to 5.5 GB, and each key is sought in 576 blocks. That was not measured. A key cannot be used again for a day.
+With nothing cached, a look-up reads one block of about 9 KB from each digest, or two with a key: a namespace has one digest for up to 4,096 changes a day, about ten at 20 a second, and 288 at most if it keeps one owner.
 An SDK's new call of the same bytes that needs a resend may be told that its outcome is unknown for a day, and not five minutes. Until `format-7` is on, nothing is kept beyond five minutes.
 
 ## What failed
