@@ -4,7 +4,7 @@
 - **Harm:** lost data
 - **Found by:** an independent tester of resends
 - **Workaround:** Send an `Idempotency-Key`.
-- **Test:** `behind_a_proxy_the_twin_of_a_refused_change_is_refused_after_the_hold_is_lifted`, `a_refused_write_can_be_repeated_unless_its_own_rows_have_changed` in `testing/simulation/tests/scenarios/repeats.rs`
+- **Test:** `behind_a_proxy_a_refused_change_does_not_follow_a_deletion_that_found_nothing`, `behind_a_proxy_the_twin_of_a_refused_change_is_refused_after_the_hold_is_lifted`, `a_refused_write_can_be_repeated_unless_its_own_rows_have_changed` in `testing/simulation/tests/scenarios/repeats.rs`
 - **Left:** Behind a proxy that adds no header, such a twin is still applied after the hold is lifted, if it undoes no later change. Have the proxy add `X-Forwarded-For`, or send an `Idempotency-Key`. `the_twin_of_a_refused_change_is_refused_behind_a_proxy_that_leaves_no_sign` is expected to fail.
 
 ## How it showed
@@ -17,7 +17,7 @@ The repeat of a refused change is applied if it undoes nothing and its connectio
 
 ## Fix
 
-If a request shows that it came through a proxy, its repeat gets a 409 once the settings have changed. The signs are HTTP/1.0, `Forwarded`, `Via`, `X-Forwarded-*`, `X-Real-IP`, `X-Envoy-*` and `CDN-Loop`.
+If a request shows that it came through a proxy, its repeat gets a 409 once any other change of that namespace has been answered, even a deletion that found nothing (twin_is_applied_once_quota_has_room). The signs are HTTP/1.0, `Forwarded`, `Via`, `X-Forwarded-*`, `X-Real-IP`, `X-Envoy-*` and `CDN-Loop`.
 So such a client needs a key to repeat a change after it has lifted the hold.
 
 The opposite mistake was fixed with it. A write that its quota had refused got a 409 after other rows were deleted to make room. An owner now remembers which rows have changed since a refusal, for up to 100,000 rows, and applies a repeat that writes none of them.

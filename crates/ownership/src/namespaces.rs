@@ -367,6 +367,15 @@ impl Namespaces {
             .await
     }
 
+    /// Keeps the other attempts at a change whose customer's key was refused from undoing anything later.
+    pub async fn note_unserved(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
+        if !identity.may_be_resend() {
+            return Ok(());
+        }
+        let owned = self.open_to_change(call, identity).await?;
+        Ok(owned.for_request().note_unserved(call, identity).await?)
+    }
+
     /// How much the namespace holds.
     pub async fn size(&self, call: &Call) -> Result<Size, Failure> {
         Ok(self.open(call).await?.for_request().metadata(call).await?.size)

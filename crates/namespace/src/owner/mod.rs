@@ -322,6 +322,11 @@ impl Owner {
         self.writer.answer_unchanged(call, identity, Err(refusal)).await
     }
 
+    /// Saves the receipt of an attempt that fails because a customer's key is refused.
+    pub async fn note_unserved(&self, call: &Call, identity: Identity) -> Result<(), Error> {
+        self.writer.note_unserved(call, identity).await
+    }
+
     /// Saves the receipt of a request that starts a copy in the background, unless the receipts refuse it.
     pub async fn note_start(&self, call: &Call, identity: Identity) -> Result<(), Error> {
         self.writer.note_start(call, identity).await

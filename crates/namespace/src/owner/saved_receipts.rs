@@ -22,6 +22,7 @@ use crate::owner::collect::{Collector, Output};
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::tenure::Tenure;
 use crate::receipts::table::{self as receipt_table, ReceiptTable};
+use crate::receipts::unserved;
 use crate::replica::Update;
 
 /// A deletion is the repair, so it waits no longer than this for receipts that have all expired.
@@ -89,8 +90,7 @@ pub(crate) async fn load_receipts(
         return Ok(table);
     }
     let fill = move || {
-        table.last_changes.unknown_until = lists.iter().flatten().map(|it| it.issued).max();
-        lists.into_iter().flatten().for_each(|receipt| table.remember(receipt));
+        unserved::inherit(&mut table, lists.into_iter().flatten());
         table
     };
     Ok(context.host.compute(Lane::Write, fill).await)

@@ -25,9 +25,9 @@ use freshet_storage::age::Age;
 use freshet_storage::receipts::encrypted_answers::{alias, decrypt};
 use freshet_storage::receipts::{Effect, KeptAnswer, Kind, Receipt, Refusal, RequestHash};
 
-use super::descriptions;
 use super::identity::{Identity, KeyOrigin, Reach};
 use super::table::ReceiptTable;
+use super::{descriptions, unserved};
 
 /// An anonymous request has no count, so its receipts have 0 in that place. They have this if
 /// a duplicate could already undo something.
@@ -87,6 +87,8 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
     let has_gap = table.has_gap(now) || table.has_expired_gap(now) && identity.may_be_old();
     let is_unknown = verdict == Verdict::Apply && has_gap;
     let verdict = if is_unknown { judge_in_gap(identity) } else { verdict };
+    let may_undo = verdict == Verdict::Apply && unserved::may_undo(table, identity, now)?;
+    let verdict = if may_undo { Verdict::Repeated } else { verdict };
     table.check_room(identity).map(|()| verdict)
 }
 
@@ -110,7 +112,7 @@ fn judge_anonymous(table: &ReceiptTable, request: RequestHash, reach: Reach, now
         return Verdict::Apply;
     };
     let changes = &table.last_changes;
-    let has_changed = changes.any_since(reach, latest) || changes.unknown_until >= Some(latest);
+    let has_changed = changes.may_be_any_since(reach, latest);
     let may_undo = answers().any(|(fate, _)| fate == OUTDATED)
         || has_changed && !changes.is_repeatable(request);
     if may_undo { Verdict::Repeated } else { Verdict::Apply }
@@ -195,14 +197,15 @@ pub(crate) fn check_writes<'a>(
     table: &ReceiptTable,
     identity: Identity,
     verdict: &Verdict,
-    ids: impl Iterator<Item = &'a Id>,
+    ids: impl Iterator<Item = &'a Id> + Clone,
 ) -> Result<(), Error> {
     match (verdict, identity) {
         (Verdict::Repeated, Identity::Anonymous { request, .. })
-            if table.last_changes.refusals.may_write(request, ids) =>
+            if table.last_changes.refusals.may_write(request, ids.clone()) =>
         {
             Ok(())
         }
+        (Verdict::Repeated, _) if unserved::may_write(table, identity, ids) => Ok(()),
         _ => verdict.check_applies(),
     }
 }

@@ -47,6 +47,11 @@ impl LastChanges {
         self.repeatable == Some(request)
     }
 
+    /// As [`Self::any_since`], but counting what earlier owners may have changed.
+    pub fn may_be_any_since(&self, reach: Reach, since: Age) -> bool {
+        self.any_since(reach, since) || self.unknown_until >= Some(since)
+    }
+
     pub fn any_since(&self, reach: Reach, since: Age) -> bool {
         reach != Reach::Settings && self.contents >= Some(since)
             || reach != Reach::Contents && self.settings >= Some(since)

@@ -13,3 +13,4 @@ pub(crate) mod last_changes;
 pub(crate) mod presence;
 mod refusals;
 pub(crate) mod table;
+pub(crate) mod unserved;

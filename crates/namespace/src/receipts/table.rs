@@ -36,6 +36,7 @@ pub(crate) struct ReceiptTable {
     end_of_gap: Option<Age>,
     /// When receipts last went missing that had expired.
     expired_gap: Option<Age>,
+    last_issued: Age,
     pub last_changes: LastChanges,
 }
 
@@ -74,6 +75,7 @@ impl ReceiptTable {
             window,
             spans: BTreeMap::new(),
             end_of_gap: None,
+            last_issued: Age::default(),
             expired_gap: None,
             last_changes: LastChanges::default(),
         }
@@ -93,6 +95,11 @@ impl ReceiptTable {
     /// Whether older ones have gone missing within the window.
     pub fn has_expired_gap(&self, now: Age) -> bool {
         self.expired_gap.is_some_and(|issued| !self.is_expired(issued, now))
+    }
+
+    /// When any request was last answered.
+    pub fn last_issued(&self) -> Age {
+        self.last_issued
     }
 
     /// When the last missing receipt was issued.
@@ -137,6 +144,7 @@ impl ReceiptTable {
     /// Receipts may come in any order, but one with an answer must come before its outline.
     pub fn remember(&mut self, receipt: Receipt) {
         let (bytes, Receipt { issued, kind }) = (receipt.memory_bytes(), receipt);
+        self.last_issued = self.last_issued.max(issued);
         let span = self.spans.entry(self.end_of_span(issued)).or_default();
         match kind {
             Kind::Keyed { key, answer } => {

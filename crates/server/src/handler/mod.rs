@@ -266,6 +266,12 @@ impl Owner {
             operation if operation.is_write() => self.write(work, &mut facts).await,
             _ => self.manage(work, &mut facts).boxed().await,
         };
+        if matches!(reply, Err(Failure::Error(Error::KeyRefused(_)))) {
+            let note = async {
+                self.namespaces.note_unserved(&work.call, self.identity(work).await).await
+            };
+            Box::pin(note).await?;
+        }
         let is_final = match &reply {
             Err(Failure::Error(error @ Error::MayBeAbandoned)) => {
                 let resend = Resend::AfterProbe(context.read_clock());

@@ -184,6 +184,11 @@ impl Default for Storage {
 }
 
 impl Storage {
+    /// Disables a customer's key, or enables it again.
+    pub fn set_revoked(&self, key: &str, is_revoked: bool) {
+        self.customer_keys.set_revoked(key, is_revoked);
+    }
+
     /// Lets each key under `prefix` take one write in `interval`, and fails the rest. Processes that
     /// start under a limit on all keys know of it, as they do on Google's store.
     pub fn throttle(&self, prefix: &'static str, interval: Duration) {

@@ -230,3 +230,64 @@ fn a_plain_repeat_does_not_bring_back_a_deleted_namespace() {
         },
     );
 }
+
+#[test]
+fn the_twin_of_an_attempt_that_got_a_424_undoes_nothing_but_its_call_can_be_made_again() {
+    for (has_key, has_count) in [(false, false), (false, true), (true, false), (true, true)] {
+        tell(
+            |plan| plan.nodes = 1,
+            async |client| {
+                let write = |id: u64, count: u16| {
+                    let mut request = http::Request::post(format!("/v2/namespaces/{OTHER}"));
+                    if has_key {
+                        request = request.header("idempotency-key", id);
+                    }
+                    if has_count {
+                        request = request.header("x-stainless-retry-count", count);
+                    }
+                    let key = serde_json::json!({"mode": "customer-managed", "key_name": "k"});
+                    let body = serde_json::json!({"upsert_rows": [{"id": id}], "encryption": key});
+                    super::keys::send(client, 0, request, body)
+                };
+                let post = |body| {
+                    super::keys::send(
+                        client,
+                        0,
+                        http::Request::post(format!("/v2/namespaces/{OTHER}")),
+                        body,
+                    )
+                };
+                let set_revoked = |is_revoked| {
+                    client.fleet.world.storage.set_revoked("k", is_revoked);
+                    sleep(ms(70_000))
+                };
+                assert_eq!(write(1, 0).await, 200);
+                set_revoked(true).await;
+                assert_eq!([write(2, 1).await, write(3, 1).await], [424; 2]);
+                set_revoked(false).await;
+                assert_eq!(post(serde_json::json!({"upsert_rows": [{"id": 2}]})).await, 200);
+                assert_eq!(post(serde_json::json!({"deletes": [2]})).await, 200);
+                assert_eq!(write(2, 0).await, if has_count { 503 } else { 409 }, "{has_key}");
+                assert_eq!(write(3, 1).await, 200, "{has_key} {has_count}");
+            },
+        );
+    }
+}
+
+#[test]
+fn behind_a_proxy_a_refused_change_does_not_follow_a_deletion_that_found_nothing() {
+    tell(
+        |_| {},
+        async |client| {
+            let copy = |name| {
+                let request = http::Request::post(format!("/v2/namespaces/{name}"));
+                let body = serde_json::json!({"copy_from_namespace": OTHER});
+                super::keys::send(client, 0, request.header("via", "1.1 proxy"), body)
+            };
+            assert_eq!([copy("deleted").await, copy("wanted").await], [404; 2]);
+            assert_eq!(client.insist(1_001, "deleted", &Operation::Delete).await.0, Answer::Absent);
+            apply_plain(client, &upsert(client, [1], 0)).await;
+            assert_eq!([copy("deleted").await, copy("wanted").await], [409, 200]);
+        },
+    );
+}

@@ -30,9 +30,10 @@ use crate::owner::tenure::Tenure;
 use crate::put_budget::{Hold, Pace};
 use crate::receipts::descriptions;
 use crate::receipts::duplicates::{Answer, Verdict, check_writes, filed_as, has_receipt, judge};
-use crate::receipts::identity::{Identity, Reach};
+use crate::receipts::identity::Identity;
 use crate::receipts::presence::Presence;
 use crate::receipts::table::{self as receipt_table, SPANS_PER_WINDOW};
+use crate::receipts::unserved;
 
 /// A batch that reads rows may be costly. Those that have waited this long behind one another are
 /// refused, so that the queue drains however slow they are.
@@ -263,10 +264,9 @@ impl GroupCommit {
         if let Identity::Numbered { can_defer, .. } = identity {
             return if can_defer { Err(Error::Overtaken) } else { Ok(()) };
         }
-        // A hold that refused it may have been lifted, or a deletion by filter have been meant for its rows.
-        let changes = &receipts.last_changes;
+        // A hold that refused it may have been lifted, or a deletion that found nothing have been meant for its rows.
         let matters = *verdict == Verdict::Repeated
-            || changes.any_since(Reach::Settings, answered) && !changes.is_repeatable(request);
+            || receipts.last_issued() > answered && !receipts.last_changes.is_repeatable(request);
         if presence.is_proxied && matters {
             // No probe would show that it is late.
             return Err(Error::Repeated);
@@ -289,6 +289,11 @@ impl GroupCommit {
         };
         let unchanged = match &submission.content {
             Content::Unchanged(answer, _) => answer.clone(),
+            Content::Unserved => {
+                let receipt = unserved::issue(submission.identity, self.tenure.age());
+                receipt.into_iter().for_each(|it| self.sequencer.add_unlogged(it));
+                return Some(Ok(WriteOutcome::default()));
+            }
             Content::Start => {
                 let started = verdict.check_applies().and_then(|()| {
                     self.check_presence(submission.presence, submission.identity, &verdict)

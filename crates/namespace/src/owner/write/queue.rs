@@ -42,7 +42,7 @@ impl Submission {
     pub fn held_bytes(&self) -> u64 {
         match &self.content {
             Content::Write(write) => write.held_bytes,
-            Content::Unchanged(..) | Content::Start => 0,
+            Content::Unchanged(..) | Content::Start | Content::Unserved => 0,
         }
     }
 }
@@ -85,6 +85,8 @@ pub(super) enum Content {
     Write(Write),
     /// The attempt starts a copy in the background. It counts as a change, though only its receipt is saved.
     Start,
+    /// The attempt gets a 424, and only [its receipt](crate::receipts::unserved) is saved.
+    Unserved,
     /// The attempt changes nothing, and gets this answer unless the receipts say otherwise.
     Unchanged(Answer, Target),
 }
@@ -95,7 +97,7 @@ impl Content {
         match self {
             Self::Write(write) => write.request.names_a_key(),
             Self::Unchanged(_, target) => *target == Target::Log { names_a_key: true },
-            Self::Start => false,
+            Self::Start | Self::Unserved => false,
         }
     }
 }

@@ -196,6 +196,12 @@ impl Sequencer {
         answer
     }
 
+    /// Adds a receipt that is kept out of the log.
+    pub fn add_unlogged(&mut self, receipt: Receipt) {
+        self.receipts.remember(receipt.clone());
+        self.unlogged_receipts.push(receipt);
+    }
+
     /// Even a call that changed nothing has ended, so no copy of its first attempt may be applied.
     fn add_answer(&mut self, identity: Identity, receipt: Option<Receipt>) {
         let first = receipt.as_ref().and_then(|it| issue_for_first_attempt(identity, it.issued));

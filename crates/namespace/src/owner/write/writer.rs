@@ -36,6 +36,7 @@ use crate::owner::tenure::Tenure;
 use crate::receipts::duplicates::{Answer, Verdict};
 use crate::receipts::identity::Identity;
 use crate::receipts::table::ReceiptTable;
+use crate::receipts::unserved;
 use crate::state::{State, backlog_bytes};
 
 /// A write whose rows keep moving to new segments must still get its turn.
@@ -266,6 +267,18 @@ impl Writer {
     /// See [`Owner::note_start`](crate::Owner::note_start).
     pub async fn note_start(&self, call: &Call, identity: Identity) -> Result<(), Error> {
         self.submit(call, identity, Content::Start).await?.map(drop).ok_or_else(no_longer_owner)
+    }
+
+    /// See [`Owner::note_unserved`](crate::Owner::note_unserved).
+    pub async fn note_unserved(&self, call: &Call, identity: Identity) -> Result<(), Error> {
+        if unserved::issue(identity, self.tenure.age()).is_some() {
+            let noted = self.submit(call, identity, Content::Unserved).await;
+            // Nothing but a receipt can be in doubt.
+            noted
+                .map_err(|it| if it == unsettled() { no_turn() } else { it })?
+                .ok_or_else(no_longer_owner)?;
+        }
+        Ok(())
     }
 
     /// `None` if the namespace does not exist.
