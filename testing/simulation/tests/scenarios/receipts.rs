@@ -71,9 +71,11 @@ fn a_key_is_remembered_for_its_window_and_little_longer_however_owners_change() 
             wait_until(299).await;
             client.insist(1_001, NAME, &remove(1)).await;
             client.perform(NAME, READ).await;
-            // This one is recorded, so the history fails its check unless it deletes the row.
+            // Its answer is forgotten by then, but it is still stopped.
             wait_until(320).await;
-            client.perform_under(1_001, NAME, remove(1)).await;
+            let late = client.attempt(0, NAME, &remove(1), Some(1_001), CALM_PATIENCE).await;
+            assert_eq!(late, Attempt::Unknown);
+            client.perform(NAME, READ).await;
         });
     }
 }
@@ -84,6 +86,15 @@ async fn delete_after_a_loss(
     folder: &str,
     write: impl Future<Output = Attempt<Answer>>,
 ) {
+    delete_long_after_a_loss(client, folder, write, ms(0)).await;
+}
+
+async fn delete_long_after_a_loss(
+    client: &Client,
+    folder: &str,
+    write: impl Future<Output = Attempt<Answer>>,
+    damaged_for: Duration,
+) {
     let (world, storage) = (&client.fleet.world, &client.fleet.world.storage);
     client.insist(1_002, "broken", &upsert(client, 0..20, 0)).await;
     client.await_index("broken").await;
@@ -93,6 +104,12 @@ async fn delete_after_a_loss(
     let keys = storage.objects.contents().into_keys();
     storage.overwrite(&keys.filter(|key| key.contains(folder)).max().unwrap(), None);
     client.fleet.replace_all().await;
+    // It ages only while it has an owner.
+    for _ in 0..damaged_for.as_secs() / 5 {
+        let query = http::Request::post("/v2/namespaces/broken/query");
+        crate::keys::send(client, 0, query, json!({"top_k": 1})).await;
+        sleep(ms(5_000)).await;
+    }
     assert_eq!(client.insist(1_003, "broken", &Operation::Delete).await.0, Answer::Yes);
     drop(stall);
 }
@@ -150,6 +167,35 @@ fn a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted
             assert!(!is_back);
         },
     );
+}
+
+#[test]
+fn a_resend_is_refused_long_after_the_deletion_of_a_damaged_namespace() {
+    for folder in [FIRST_KEY, "/segments/"] {
+        for damaged_for in [ms(0), ms(400_000)] {
+            tell(
+                |plan| plan.nodes = 1,
+                async |client| {
+                    let write = upsert(client, [20], 0);
+                    let send =
+                        |count| client.send_numbered(0, "broken", &write, count, CALM_PATIENCE);
+                    delete_long_after_a_loss(client, folder, send(0), damaged_for).await;
+                    for _ in 0..2 {
+                        client.fleet.settle().await;
+                        assert_eq!(send(1).await, Attempt::Unknown, "{folder} {damaged_for:?}");
+                        sleep(ms(700_000)).await;
+                        client.fleet.replace_all().await;
+                    }
+                    client.fleet.settle().await;
+                    // Only a loss of receipts stops other resends.
+                    let (other, count) = (upsert(client, [21], 0), u64::from(folder != FIRST_KEY));
+                    let sent =
+                        client.send_numbered(0, "broken", &other, count, CALM_PATIENCE).await;
+                    assert!(matches!(sent, Attempt::Answered(_)));
+                },
+            );
+        }
+    }
 }
 
 #[test]
@@ -274,4 +320,40 @@ fn a_copy_of_a_deferred_call_that_was_refused_is_not_applied_later() {
         client.send_unfetched("held", &write).await;
         assert_eq!(client.insist(0, "held", &READ).await.0, before);
     });
+}
+
+/// A proxy passes every probe.
+#[test]
+fn behind_a_proxy_no_late_first_attempt_brings_back_a_namespace_whose_log_was_lost() {
+    use http::Request;
+
+    use super::deferrals::{from_sdk, location, send};
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let body = json!({"upsert_rows": [{"id": 20, "vector": [1, 2, 3, 4]}], "distance_metric": "euclidean_squared"});
+            let post = || Request::post("/v2/namespaces/broken");
+            let sdk = |request: http::request::Builder, count| {
+                send(client, 0, from_sdk(request.header("via", "1.1 proxy"), "js", count), &body)
+            };
+            let keyed = |count| sdk(post().header("idempotency-key", 1_001), count);
+            let mut old = String::new();
+            let resends = async {
+                old = location(sdk(post(), 0).await);
+                let (keyed, fetch) = tokio::join!(keyed(1), sdk(Request::get(&old), 1));
+                assert!(keyed.status() == 200 && fetch.status() == 200);
+                Attempt::Answered(Answer::Yes)
+            };
+            delete_after_a_loss(client, FIRST_KEY, resends).await;
+            keyed(0).await;
+            sdk(Request::get(&old), 0).await;
+            assert_eq!(client.insist(0, "broken", &READ).await.0, Answer::Absent);
+            let new_key = || sdk(post().header("idempotency-key", 1_004), 0);
+            assert_eq!(new_key().await.status(), 429);
+            let new = location(sdk(post(), 0).await);
+            assert_eq!(sdk(Request::get(new), 0).await.status(), 200);
+            sleep(ms(300_000)).await;
+            assert_eq!(new_key().await.status(), 200);
+        },
+    );
 }
