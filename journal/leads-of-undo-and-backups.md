@@ -21,12 +21,12 @@ The next block's length and checksum happened to pass for two more cells, of whi
 | `/async` takes one key for two bodies | A real node now answers 422. |
 | A purge after a deletion had not ended in 200 s | On a real node it took 305 s after a write that returned ids under a key that could be guessed, and 4.5 s otherwise. The manual says so. |
 | A failover can lose a copy of the past whose retention has just ended | It gets a 400, and was never acknowledged. |
-| All of `erase`'s jobs can wait for holds that it has yet to purge | Still so. It costs time, and then a status of 1. |
-| A copy can keep a deleted id for 3.5 hours where its source had an hour | Still so. No fix was tried. |
-| A namespace that had only a log, and was deleted unloaded, gets a wrong `created_at` | Still so: it is dated just before its deletion. `undelete` brings back all its rows, but an earlier `as_of` gets a 400. The true date is in an entry that the node could not read. |
+| All of `erase`'s jobs can wait for holds that it has yet to purge | [Fixed](bugs/erase_waits_for_itself.md). |
+| A copy can keep a deleted id for 3.5 hours where its source had an hour | [Fixed](bugs/copy_keeps_deleted_id.md). |
+| A namespace that had only a log, and was deleted unloaded, gets a wrong `created_at` | [Fixed](bugs/unloaded_log_loses_its_date.md). |
 | `purge_misses_deadline`, `sweeps_fall_behind` | [Open](bugs/purges_take_longer.md). No deadline covers any amount of work. |
-| `restarts_stop_sweeps` | Still so. The deadline counts from the last such fault. |
-| `purge_is_blind` | Still so for soft delete, earlier versions, stopped nodes' disks and plain copies, as the manual says. No fix was tried. |
+| `restarts_stop_sweeps` | [Open](bugs/restarts_stop_sweeps.md). |
+| `purge_is_blind` | [Partly fixed](bugs/purge_is_blind.md). |
 | `erase` believes a listing | It now asks each name's owner. |
 
 ## Backups

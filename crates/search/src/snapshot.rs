@@ -256,6 +256,11 @@ impl Snapshot {
         self.0.tail.chunks().iter().map(|live| &live.chunk)
     }
 
+    /// The place of the tail's first entry that deleted or overwrote a row which no segment held yet.
+    pub fn first_hiding_entry(&self) -> Option<usize> {
+        self.0.tail.first_hiding_entry()
+    }
+
     /// The schema.
     pub fn schema(&self) -> &Arc<Schema> {
         &self.0.schema

@@ -139,6 +139,7 @@ impl Collector {
         let Tenure { context, name, .. } = &*self.tenure;
         let ended = context.host.timeout(context.settings.collect_within(), self.outlast_work());
         ended.await.map_err(|_| unavailable("a copy still needs some deleted rows"))?;
+        self.outlast_late_puts().await?;
         // An output that was abandoned may still be on its way to the bucket.
         let mut garbage = self.pending_garbage();
         garbage.append(&mut self.adopt_orphans().await?);
