@@ -15,6 +15,7 @@ use crate::faults::Fault;
 use crate::history::Moment;
 use crate::reference::{Answer, Contents, Operation, Query};
 use crate::wire::{self, Call};
+use crate::world::STORE_CLOCK_TOLERANCE;
 use crate::world::ms;
 
 const READ: Operation = Operation::Read(Query::All);
@@ -144,9 +145,10 @@ impl Workload {
         });
         let (node, purge) = (self.choose_node(namespace), Operation::Purge);
         // One of unknown outcome is not recorded, since undoing may always come too late.
-        if client.attempt(node, namespace, &purge, None, CALM_PATIENCE).await
-            == Attempt::Answered(Answer::Yes)
-        {
+        let attempt = client.attempt(node, namespace, &purge, None, CALM_PATIENCE).await;
+        if let Attempt::Refused(_) = attempt {
+            self.with_past(namespace, |past| past.open_purges -= 1);
+        } else if attempt == Attempt::Answered(Answer::Yes) {
             client.record(namespace, purge, began, Some(Answer::Yes));
             self.with_past(namespace, |past| {
                 past.purged = past.purged.max(Some(began));
@@ -161,11 +163,15 @@ impl Workload {
         self.is_within_retention(since) && !self.with_past(namespace, |past| past.may_be_purged)
     }
 
-    /// Whether a deletion that was sent then is bound to be kept. No earlier purge is an excuse.
+    /// Whether a deletion that was sent then is bound to be kept. No earlier purge is an excuse, and no clock.
     fn must_undelete(&self, namespace: &str, sent: Moment) -> bool {
         let are_earlier =
             |past: &mut Past| past.open_purges == 0 && past.purge_answered < Some(sent);
-        self.is_within_retention(sent) && self.with_past(namespace, are_earlier)
+        let (settings, now) = (&self.plan().settings, self.client.fleet.world.now());
+        let period = settings.time_to_undelete();
+        let is_in_time =
+            self.is_within_retention(sent) || now + 2 * STORE_CLOCK_TOLERANCE < sent.time + period;
+        is_in_time && self.with_past(namespace, are_earlier)
     }
 
     fn is_within_retention(&self, since: Moment) -> bool {

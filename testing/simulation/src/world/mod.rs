@@ -5,6 +5,7 @@
 
 mod bandwidth;
 mod customer_keys;
+mod deletions;
 mod dice;
 mod disk;
 mod evidence;
@@ -23,6 +24,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, RngSeed};
 
+pub(crate) use self::deletions::STORE_CLOCK_TOLERANCE;
 pub use dice::Dice;
 pub use disk::CacheDisk;
 pub(crate) use evidence::PresumedDead;

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::customer_keys::CustomerKeys;
+use super::deletions::{STORE_CLOCK_TOLERANCE, check_deletion_is_kept};
 use super::log::is_rubbish;
 use super::steps::{Passage, check_generation};
 use super::{Phase, Place, World, ms};
@@ -421,6 +422,10 @@ impl Connection {
     }
 }
 
+fn true_time(world: &World) -> i64 {
+    super::machine::WALL_TIME_AT_START_MS + world.now().as_millis() as i64
+}
+
 fn failed(reason: &str) -> StoreError {
     StoreError::Failed(reason.into())
 }
@@ -428,8 +433,8 @@ fn failed(reason: &str) -> StoreError {
 #[async_trait]
 impl Store for Connection {
     fn time_of_day(&self) -> Option<RangeInclusive<i64>> {
-        let time = super::machine::WALL_TIME_AT_START_MS + self.world.now().as_millis() as i64;
-        Some(time - 1_000..=time + 1_000)
+        let (time, tolerance) = (true_time(&self.world), STORE_CLOCK_TOLERANCE.as_millis() as i64);
+        Some(time - tolerance..=time + tolerance)
     }
 
     fn encrypting(&self, key: &Arc<CustomerKey>) -> Option<Arc<dyn Store>> {
@@ -497,12 +502,15 @@ impl Store for Connection {
             let objects = world.storage.objects_for(from);
             let heads = namespace.and_then(|_| {
                 let old = objects.get(&key, None).now_or_never()?.ok()??;
-                HeadSummary::decode(&old.body).zip(HeadSummary::decode(&body))
+                Some((old.body, body.clone()))
             });
             let put = objects.put(&key, body, when);
             let outcome = if conflicts { Err(StoreError::Refused) } else { put.await };
             if let (Ok(_), Some((old, new))) = (&outcome, heads) {
-                check_generation(&old, &new);
+                check_deletion_is_kept(&old, &new, true_time(&world));
+                if let Some((old, new)) = HeadSummary::decode(&old).zip(HeadSummary::decode(&new)) {
+                    check_generation(&old, &new);
+                }
             }
             if outcome.is_ok() {
                 world.storage.customer_keys.note_written(&key, encryption);

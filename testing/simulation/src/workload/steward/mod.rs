@@ -17,6 +17,7 @@ use self::model::{Change, RETENTION_SECONDS, Table};
 use super::Workload;
 use crate::client::{Client, RESEND_LIMIT};
 use crate::wire::Call;
+use crate::world::STORE_CLOCK_TOLERANCE;
 use crate::world::ms;
 
 /// A revocation must have taken effect within this time.
@@ -110,9 +111,12 @@ impl Steward<'_> {
             Change::Retain => known.is_retained = true,
             Change::Purge => (known.deleted, known.kept_until) = (None, sent),
             Change::Delete => {
-                let seconds =
-                    if std::mem::take(&mut known.is_retained) { RETENTION_SECONDS } else { 0 };
-                (known.deleted, known.kept_until) = (before, sent + ms(seconds * 1_000));
+                let settings = &client.fleet.plan.settings;
+                let period = match std::mem::take(&mut known.is_retained) {
+                    true => ms(RETENTION_SECONDS * 1_000),
+                    false => settings.time_to_undelete().saturating_sub(2 * STORE_CLOCK_TOLERANCE),
+                };
+                (known.deleted, known.kept_until) = (before, sent + period);
             }
             _ => {}
         }
