@@ -111,6 +111,8 @@ pub struct TailEntry {
     /// How many vectors its schema has, if it has one.
     pub(crate) vectors: Option<usize>,
     pub(crate) committed_at: Instant,
+    /// Its commit stamp.
+    pub(crate) written_at: i64,
     pub(crate) receipts: Arc<[Receipt]>,
     /// See [`Entry::old_checksum`].
     pub(crate) old_checksum: Option<u32>,
@@ -358,6 +360,7 @@ impl TailEntry {
                 .any(|it| it.presence.is_some()),
             vectors: schema.as_ref().map(|it| it.vectors.len()),
             committed_at,
+            written_at: entry.written_at,
             receipts: receipts[..].into(),
             old_checksum: entry.old_checksum,
         }
@@ -514,6 +517,11 @@ impl State {
 
     pub(crate) fn tail_receipts(&self) -> impl Iterator<Item = &Receipt> {
         self.tail.iter().flat_map(|entry| entry.receipts.iter())
+    }
+
+    /// When a row was first deleted or overwritten that only the log held, as far as the tail shows.
+    pub(crate) fn hidden_in_log_since(&self) -> Option<i64> {
+        Some(self.tail.get(self.documents.snapshot()?.first_hiding_entry()?)?.written_at)
     }
 
     /// When a segment next has to be rewritten or copied, as a time of day. `None` if none holds anything that

@@ -10,8 +10,8 @@ use freshet_model::request::limits::MAX_PAGE_SIZE;
 use freshet_model::{Error, Name, NamePage};
 use freshet_ownership::Namespaces;
 use freshet_storage::backup_notes;
-use freshet_storage::errors::unreachable;
 use freshet_storage::list::Wanted;
+use freshet_storage::retention::kept_versions;
 
 use crate::claims::SavedClaims;
 use crate::keys::{Access, Grant, may_begin_a_name};
@@ -48,7 +48,7 @@ pub(crate) async fn answer(
     let _memory = reserve(namespaces, grant, request.limit).await?;
     let page = find(namespaces, grant, &request, with_deleted).await?;
     let mut overviews = namespaces.overviews(&page.names).await?;
-    if with_deleted && namespaces.context().bucket.keeps_versions().await.map_err(unreachable)? {
+    if with_deleted && kept_versions::may_remain(&namespaces.context().bucket).await? {
         overviews.iter_mut().flatten().for_each(|overview| overview.purged_at = None);
     }
     Ok(Reply::ok(api::render_overviews(&page, &overviews)))

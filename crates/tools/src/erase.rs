@@ -3,8 +3,9 @@
 //! It also purges those that were deleted earlier, which may keep their past. So if it is killed between
 //! a deletion and its purge, running it again finishes the work.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::IsTerminal;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -100,9 +101,15 @@ pub fn run(Arguments { prefix, dry_run, wait, jobs, connection }: Arguments) -> 
         let doomed = Vec::from_iter(doomed.map(|it| it.id.clone()));
         confirm(&prefix, &doomed)?;
         let wait = Duration::from_secs(wait.into());
-        let job = |name, _| erase(remote.clone(), name, wait);
-        let erased = jobs.run("erasing", doomed, job).await;
-        report_spared(&remote, scope).await.and(erased)?;
+        // One purge may wait for another, such as that of a lifted hold. So all are asked for first.
+        let (sender, begun) = mpsc::channel();
+        let asked = jobs
+            .run("deleting", doomed, |name, _| begin(remote.clone(), name, sender.clone()))
+            .await;
+        let begun = BTreeMap::from_iter(begun.try_iter());
+        let job = |name: Name, _| finish(remote.clone(), begun[&name], name, wait);
+        let erased = jobs.run("erasing", begun.keys().cloned().collect(), job).await;
+        report_spared(&remote, scope).await.and(asked).and(erased)?;
         let mut left = survey(&remote, &prefix).await?;
         left.retain(|it| !it.read_only && it.dates.purged_at.is_none());
         match left.iter().find(|it| it.is_doomed(scope)) {
@@ -133,15 +140,24 @@ fn confirm(prefix: &str, names: &[Name]) -> Result<()> {
     Ok(())
 }
 
-async fn erase(remote: Remote, name: Name, wait: Duration) -> Result<()> {
+/// Deletes the namespace and asks for its purge. Tells `begun` whether it was absent already.
+async fn begin(remote: Remote, name: Name, begun: mpsc::Sender<(Name, bool)>) -> Result<()> {
     let deleted = remote.change("DELETE", &format!("/v2/namespaces/{name}")).await?;
     let was_absent = is_absence(&deleted);
     if !was_absent {
         accepted(deleted).context("deleting")?;
     }
+    let reply = remote.change("POST", &format!("/v1/namespaces/{name}/purge")).await?;
+    if !(was_absent && is_absence(&reply)) {
+        accepted(reply).context("purging")?;
+    }
+    Ok(begun.send((name, was_absent))?)
+}
+
+async fn finish(remote: Remote, was_absent: bool, name: Name, wait: Duration) -> Result<()> {
     let (path, began, mut polls) = (format!("/v1/namespaces/{name}/purge"), Instant::now(), POLLS);
-    let mut reply = remote.change("POST", &path).await?;
     loop {
+        let reply = remote.get(&path).await?;
         if was_absent && is_absence(&reply) {
             println!("purged {name}, which a restore had left unfinished");
             return Ok(());
@@ -155,7 +171,6 @@ async fn erase(remote: Remote, name: Name, wait: Duration) -> Result<()> {
         ensure!(is_purging, "it has been created again, or its node has not been upgraded");
         ensure!(began.elapsed() < wait, "it is deleted, but its purge is still running");
         tokio::time::sleep(polls.next_pause()).await;
-        reply = remote.get(&path).await?;
     }
 }
 

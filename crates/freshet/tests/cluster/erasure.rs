@@ -187,6 +187,22 @@ async fn erasing_a_tenant_spares_another_whose_prefix_lies_within_its_own() {
 }
 
 #[tokio::test]
+async fn erasing_waits_for_no_lifted_hold_that_it_has_yet_to_purge() {
+    let cluster = Cluster::start(1, &["--grace=1s", "--retention=7d", "--purge-within=40s"]).await;
+    let (client, mut table) = (cluster.client(0), crate::table::Table::new("acme-a", 8));
+    table.upsert(&client, 0..50, 1).await;
+    table.until_indexed(&client).await;
+    let key_contains = "acme-b/segments/".into();
+    let all = Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    let hold = r#"{"branch_from_namespace":"acme-a","read_only":true}"#;
+    call(&cluster, "POST", "/v2/namespaces/acme-b", hold).await;
+    call(&cluster, "PATCH", "/v1/namespaces/acme-b/metadata", r#"{"read_only":false}"#).await;
+    let ran = tool(&cluster, "erase --prefix acme- --jobs 1 --wait 60").await.ok();
+    assert_eq!(ran.stdout.matches("erased acme-").count(), 2, "{ran:?}");
+}
+
+#[tokio::test]
 async fn an_erasure_spares_what_two_tenants_share_and_fails_until_that_is_erased_too() {
     let tenants = Tenants::start().await;
     tenants.mint("acme --access write --prefix acme-").await;

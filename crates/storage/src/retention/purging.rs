@@ -53,6 +53,11 @@ pub fn wait_ms(within: Duration) -> i64 {
     i64::try_from((within / 2).as_millis()).unwrap_or(i64::MAX)
 }
 
+/// The date `since`, brought forward by as much as tombstones are delayed under this `wait_ms`.
+pub fn date_without_delay(since: i64, wait_ms: i64) -> i64 {
+    since.saturating_sub(wait_ms / TOMBSTONE_DELAY_PARTS).max(AT_ONCE)
+}
+
 impl Purging {
     /// Whether it says nothing.
     pub fn is_empty(&self) -> bool {

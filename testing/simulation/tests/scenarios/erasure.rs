@@ -106,6 +106,84 @@ fn no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge() {
 }
 
 #[test]
+fn nothing_that_a_killed_process_had_sent_lands_after_a_purge_is_done() {
+    for is_indexer in [false, true] {
+        tell(
+            |_| {},
+            async |client| {
+                let (fleet, world) = (&client.fleet, &client.fleet.world);
+                let segments = world.hold_segments(INDEXER);
+                succeed(client, 0, upsert(client, [1], 0)).await;
+                let owner = fleet.holders(NAME)[0];
+                let entries = (!is_indexer).then(|| world.hold_appends(owner));
+                for _ in 0..3 {
+                    client.try_once(owner, NAME, upsert(client, [7, BALLAST_ID], 0), ms(500)).await;
+                }
+                sleep(ms(2_000)).await;
+                fleet.kill(if is_indexer { INDEXER } else { owner });
+                fleet.start(owner);
+                fleet.settle().await;
+                succeed(client, (owner + 1) % 3, Operation::Delete).await;
+                succeed(client, (owner + 1) % 3, Operation::Purge).await;
+                let land = async {
+                    sleep(ms(40_000)).await;
+                    drop((segments, entries));
+                    let has_landed = || !super::undo::holding_row_7(client).is_empty();
+                    world.wait_for(ms(1_000), has_landed).await.expect("nothing was on its way");
+                };
+                let watch = async {
+                    await_purge(client, NAME).await;
+                    for _ in 0..120 {
+                        assert_eq!(super::undo::holding_row_7(client), [""; 0]);
+                        sleep(ms(500)).await;
+                    }
+                };
+                tokio::join!(land, watch);
+            },
+        );
+    }
+}
+
+#[test]
+fn the_deadline_covers_a_row_that_was_written_and_deleted_in_the_log() {
+    tell(
+        |plan| (plan.indexers, plan.settings.purge_within) = (0, HOUR),
+        async |client| {
+            create(client).await;
+            sleep(ms(5_000)).await;
+            client.perform(NAME, remove(99)).await;
+            assert_eq!(purge_status(client, NAME).await["deadline"], Value::Null);
+            client.perform(NAME, remove(7)).await;
+            let deadline = super::undo::look(client).await.0 + HOUR.as_millis() as i64;
+            sleep(ms(5_000)).await;
+            client.perform(NAME, remove(8)).await;
+            assert_eq!(
+                purge_status(client, NAME).await["deadline"],
+                freshet_model::request::format_datetime(deadline).to_string()
+            );
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug restarts_stop_sweeps")]
+fn a_deleted_namespace_leaves_the_bucket_though_no_node_lasts_for_a_grace_period() {
+    let adjust =
+        |plan: &mut Plan| (plan.settings.purge_within, plan.settings.grace) = (MINUTE, ms(30_000));
+    tell(adjust, async |client| {
+        let fleet = &client.fleet;
+        create(client).await;
+        client.perform(NAME, Operation::Delete).await;
+        let deadline = fleet.world.now() + freshet_simulation::purge_deadline(&fleet.plan.settings);
+        while fleet.world.now() < deadline {
+            fleet.replace_all().await;
+            sleep(ms(15_000)).await;
+        }
+        assert!(super::undo::holding_row_7(client).is_empty(), "known bug restarts_stop_sweeps");
+    });
+}
+
+#[test]
 #[should_panic(expected = "known bug purge_done_before_late_put")]
 fn no_segment_that_lands_late_brings_a_row_back_into_the_bucket_after_its_purge() {
     tell(

@@ -248,3 +248,31 @@ fn the_retention_counts_from_a_successors_acknowledgment_of_a_deletion() {
         async |client| assert_eq!(undelete_after_resend(client, true).await, Answer::Yes),
     );
 }
+
+#[test]
+fn a_namespace_that_had_only_a_log_and_was_deleted_unloaded_keeps_its_dates() {
+    tell(
+        |plan| plan.settings.retention = Some(HOUR),
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            let held = Vec::from_iter(fleet.addresses().map(|it| world.hold_creations(it)));
+            succeed(client, 0, upsert(client, 0..3, 0)).await;
+            let (before, (stamp, rows)) = (metadata(client).await, look(client).await);
+            let slot = "namespaces/tenant/log/0000000001/000000000000";
+            let entry = world.storage.read(slot);
+            world.storage.overwrite(slot, Some(vec![7; 500].into()));
+            fleet.replace_all().await;
+            let url = format!("/v2/namespaces/{NAME}");
+            assert_eq!(client.status_of(0, "POST", url, json!({"deletes": [9]})).await, 500);
+            drop(held);
+            client.perform(NAME, Operation::Delete).await;
+            world.storage.overwrite(slot, entry);
+
+            assert_eq!(rewind(client, stamp).await, rows);
+            assert_eq!(rewind(client, stamp - 1).await, Answer::TooEarly);
+            assert_eq!(undelete(client).await, rows);
+            let after = metadata(client).await;
+            assert!(["created_at", "life_id"].iter().all(|it| after[it] == before[it]), "{after}");
+        },
+    );
+}

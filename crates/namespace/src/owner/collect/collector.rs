@@ -56,6 +56,10 @@ pub struct Collector {
     pub(super) doubt: Doubt,
     /// The slots of our epoch in which such a PUT may land, and until when.
     pub(super) doubted_slots: Mutex<BTreeMap<Position, Instant>>,
+    /// When an output last ended whose PUT may have been one of those.
+    pub(super) output_doubted_at: Mutex<Option<Instant>>,
+    /// The markers that the last purge waited for, and when each was first seen.
+    pub(super) markers_seen_at: Mutex<BTreeMap<ObjectId, Instant>>,
     ledger: Mutex<Ledger>,
     /// Held while the marker is written or given up.
     marking: AsyncMutex<()>,
@@ -118,6 +122,8 @@ pub struct Output {
     part: Option<Part>,
     /// The markers that its indexer saved, and that need no sweep.
     markers: Vec<ObjectId>,
+    /// How often the collector's doubt had been raised when it was named.
+    doubts_before: u64,
 }
 
 impl Output {
@@ -140,6 +146,9 @@ impl Output {
 impl Drop for Output {
     fn drop(&mut self) {
         let (collector, context) = (&self.collector, &self.collector.tenure.context);
+        if collector.doubt.times_raised() != self.doubts_before {
+            *collector.output_doubted_at.lock() = Some(context.host.now());
+        }
         let markers = self.markers.drain(..).map(Garbage::Marker);
         let garbage = self.part.map(Garbage::Part).into_iter().chain(markers);
         collector.schedule(context.host.now() + context.settings.grace, garbage);
@@ -152,9 +161,19 @@ impl Collector {
     /// Starts the task that deletes garbage. It outlives the tenure, until none is left.
     pub(crate) fn start(tenure: Arc<Tenure>) -> Arc<Self> {
         let (doubt, doubted_slots, ledger, marking, changed) = Default::default();
+        let (output_doubted_at, markers_seen_at) = Default::default();
         let history = History::new(tenure.clone());
-        let collector =
-            Arc::new(Self { tenure, doubt, doubted_slots, ledger, marking, changed, history });
+        let collector = Arc::new(Self {
+            tenure,
+            doubt,
+            doubted_slots,
+            output_doubted_at,
+            markers_seen_at,
+            ledger,
+            marking,
+            changed,
+            history,
+        });
         collector.tenure.context.host.detach(run(collector.clone()));
         collector
     }
@@ -182,6 +201,19 @@ impl Collector {
 
     pub(super) fn open_outputs(&self) -> BTreeSet<ObjectId> {
         self.ledger.lock().open_outputs.clone()
+    }
+
+    /// Our own marker, and those of the indexers whose PUTs were all answered.
+    pub(super) fn markers_accounted_for(&self) -> BTreeSet<ObjectId> {
+        let Ledger { marker, garbage, offered_markers, .. } = &*self.ledger.lock();
+        let id =
+            |(_, it): &(_, Garbage)| if let Garbage::Marker(id) = it { Some(*id) } else { None };
+        garbage
+            .iter()
+            .filter_map(id)
+            .chain(offered_markers.iter().copied())
+            .chain(*marker)
+            .collect()
     }
 
     /// What is to be deleted once its grace period is over.
@@ -229,7 +261,8 @@ impl Collector {
         let applied = replica.read(State::end).unwrap_or(epoch.start());
         let id = claims.object_id(applied, context.host.token());
         self.ledger.lock().open_outputs.insert(id);
-        Output { collector: self.clone(), id, part: Some(kind(id)), markers: Vec::new() }
+        let (markers, doubts_before) = (Vec::new(), self.doubt.times_raised());
+        Output { collector: self.clone(), id, part: Some(kind(id)), markers, doubts_before }
     }
 
     /// A reason for the marker to stay, until it is dropped.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_model::request::format_datetime;
-use freshet_model::{Error, LifeId, Name, refuse};
+use freshet_model::{Error, LifeId, Name};
 use freshet_storage::errors::not_found;
 use freshet_storage::head::Head;
 use freshet_storage::head::past::Past;
@@ -82,13 +82,19 @@ impl Choice {
         if let Some(past) = recent.filter(|past| past.first_stamp() <= stamp) {
             return Ok(Self::Past(past.into(), None));
         }
-        let earliest = format_datetime(earliest.ok_or_else(|| not_found(name))?);
-        refuse!("`as_of` is too early: the earliest time that '{name}' keeps is {earliest}")
+        Err(earliest.map_or_else(|| not_found(name), |earliest| too_early(name, earliest)))
     }
 
     pub fn point(&self) -> Option<u64> {
         if let Self::Past(_, point) = self { *point } else { None }
     }
+}
+
+pub(super) fn too_early(name: &Name, earliest: i64) -> Error {
+    let earliest = format_datetime(earliest);
+    Error::Invalid(format!(
+        "`as_of` is too early: the earliest time that '{name}' keeps is {earliest}"
+    ))
 }
 
 /// What the deletion of its source has left for this copy, if the request is taken for its resend.

@@ -56,7 +56,8 @@ impl Replacement {
                 "the destination has meanwhile been created under another key",
             ));
         }
-        (live.created_at, live.updated_at) = (stamp, stamp);
+        let first_entry = std::mem::replace(&mut live.created_at, stamp);
+        live.updated_at = stamp;
         // A copy only fills a namespace, so what was chosen for that stays.
         let (pinned_replicas, mut within) = (head.pinned_replicas, head.purging.within);
         let retention = self.properties.retention.or(head.properties.retention);
@@ -64,8 +65,9 @@ impl Replacement {
             // Only the restore point has kept its segments from being collected.
             let point = head.undeletable(now).filter(|_| head.deleted_at == Some(deletion));
             let past = &point.ok_or_else(|| unavailable("the deletion has been overtaken"))?.past;
-            (live.created_at, live.given_life) =
-                (past.contents.created_at, past.contents.given_life);
+            live.created_at =
+                if past.is_undated() { first_entry } else { past.contents.created_at };
+            live.given_life = past.contents.given_life;
             within = past.purging.within;
         }
         head.fill(Filling {
