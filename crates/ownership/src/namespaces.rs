@@ -222,7 +222,7 @@ impl Namespaces {
             match follower.query(call, request).await {
                 // Only an owner can answer, and the claim will say why there is none.
                 Err(Failure::Elsewhere(_) | Failure::Error(Error::SnapshotLost)) => {
-                    is_in_doubt = follower.was_probed_since(call.arrived);
+                    is_in_doubt = follower.last_probed() > call.arrived;
                 }
                 answer => return answer,
             }

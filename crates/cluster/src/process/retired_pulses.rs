@@ -11,7 +11,6 @@ use freshet_bucket::{Bucket, Swapped, Unreachable};
 use freshet_format::envelope::{self, Stored};
 use serde::{Deserialize, Serialize};
 
-use super::pulse;
 use super::state::Shared;
 use crate::roster::RETIRED_PULSES_KEY;
 
@@ -45,10 +44,10 @@ pub(super) async fn add(bucket: &Bucket, pulses: Vec<(String, u64)>) -> Result<(
     }
 }
 
-/// Adds this process's pulse. If that fails, as when several stop together, the pulse must stay. It is
+/// Adds this process's pulse, at `key`. If that fails, as when several stop together, the pulse must stay. It is
 /// then retired like a dead one.
-pub(super) async fn add_own(shared: &Shared) -> bool {
-    let own = vec![(pulse::key(shared.first_token), shared.lock().0.pulse.saved)];
+pub(super) async fn add_own(shared: &Shared, key: String) -> bool {
+    let own = vec![(key, shared.lock().0.pulse.saved)];
     matches!(shared.host.timeout(RECORD_LIMIT, add(&shared.bucket, own)).await, Ok(Ok(())))
 }
 

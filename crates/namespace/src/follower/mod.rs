@@ -161,11 +161,6 @@ impl Follower {
         *self.knowledge.last_missed_owner.lock()
     }
 
-    /// Whether a probe of the bucket has served a query since `moment`, if only to refuse it.
-    pub fn was_probed_since(&self, moment: Instant) -> bool {
-        *self.last_probed.lock() > moment
-    }
-
     /// Whether it has warmed its caches and caught up, at least once.
     pub fn is_ready(&self) -> bool {
         self.knowledge.is_ready()

@@ -24,11 +24,9 @@ use freshet_storage::lineage::newer_objects::{check_none_is_newer, refuse_every_
 use freshet_storage::list::list_from;
 use freshet_storage::log::Room;
 use freshet_storage::position::Position;
-use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
-use super::Registry;
 use crate::transfer::claim;
 
 const MAX_WAIT: Duration = Duration::from_secs(5);
@@ -39,6 +37,8 @@ const TIME_AFTER_START: Duration = Duration::from_secs(2 * 3600);
 /// An absent name is listed once in this time, and only so many are, whatever clients ask for.
 const ABSENT_NAME_TIME: Duration = Duration::from_secs(60);
 const MAX_ABSENT_NAMES: usize = 256;
+/// Of the listings that nobody waits for. A takeover of many namespaces must leave room for the others.
+const CONCURRENT_IN_BACKGROUND: usize = 64;
 
 type Listed = Vec<freshet_bucket::Listed>;
 
@@ -84,21 +84,33 @@ fn only_damage(checked: Result<(), Error>) -> Result<(), Error> {
     checked.or_else(|error| if matches!(error, Error::Damaged(_)) { Err(error) } else { Ok(()) })
 }
 
-/// When each name that was found absent was last listed.
-#[derive(Default)]
-pub(super) struct AbsentNames(Mutex<BTreeMap<Name, Instant>>);
+/// Makes one node's listings for its openings.
+pub(super) struct Lister {
+    context: Arc<Context>,
+    /// When each name that was found absent was last listed.
+    absent_names: Mutex<BTreeMap<Name, Instant>>,
+    background_turns: Semaphore,
+}
 
-impl AbsentNames {
-    fn take_turn(&self, name: &Name, now: Instant) -> bool {
-        let mut listed = self.0.lock();
+impl Lister {
+    pub fn new(context: Arc<Context>) -> Arc<Self> {
+        let background_turns = Semaphore::new(CONCURRENT_IN_BACKGROUND);
+        Arc::new(Self { context, absent_names: Mutex::default(), background_turns })
+    }
+
+    fn admits_absent(&self, name: &Name) -> bool {
+        let (mut listed, now) = (self.absent_names.lock(), self.context.host.now());
         listed.retain(|_, at| now < *at + ABSENT_NAME_TIME);
         let is_due = listed.len() < MAX_ABSENT_NAMES && !listed.contains_key(name);
         listed.extend(is_due.then(|| (name.clone(), now)));
         is_due
     }
-}
 
-impl Registry {
+    async fn in_turn<T>(&self, is_awaited: bool, work: impl Future<Output = T>) -> T {
+        let _turn = if is_awaited { None } else { self.background_turns.acquire().await.ok() };
+        work.await
+    }
+
     /// Until when requests wait for a listing that is to confirm a head with this `owner`, if they do.
     fn listing_deadline(&self, owner: Option<Incarnation>) -> Option<Instant> {
         let Context { host, cluster, started, .. } = &*self.context;
@@ -108,60 +120,66 @@ impl Registry {
     }
 
     /// Call it just before `head` is claimed. Nobody waits if it `was_ours` when it was released.
-    pub(super) fn start_listing(&self, name: &Name, head: &Head, was_ours: bool) -> Listing {
-        let (context, name, from) = (self.context.clone(), name.clone(), head.position);
+    pub fn start(self: &Arc<Self>, name: &Name, head: &Head, was_ours: bool) -> Listing {
+        let wait_until = self.listing_deadline(head.owner).filter(|_| !was_ours);
+        let (lister, name, from) = (self.clone(), name.clone(), head.position);
         let list = async move {
             let mut pauses = PAUSES_IN_SECONDS.into_iter().map(Duration::from_secs);
             loop {
-                match list_from(&context.bucket, &name, from).await {
+                let list = list_from(&lister.context.bucket, &name, from);
+                match lister.in_turn(wait_until.is_some(), list).await {
                     Ok(listed) => return Some(listed),
-                    Err(_) => context.host.sleep(pauses.next()?).await,
+                    Err(_) => lister.context.host.sleep(pauses.next()?).await,
                 }
             }
         };
         let listed = self.context.host.spawn(Share::current().scope(Box::pin(list)));
-        Listing { listed, wait_until: self.listing_deadline(head.owner).filter(|_| !was_ours) }
+        Listing { listed, wait_until }
     }
 
     /// Comes before a "not found" that rests on `found`, which is blank if it is there at all.
-    pub(super) async fn check_absent(
+    pub async fn check_absent(
         self: &Arc<Self>,
         name: &Name,
         found: Option<Head>,
     ) -> Result<(), Error> {
-        if !self.absent_names.take_turn(name, self.context.host.now()) {
+        if !self.admits_absent(name) {
             return Ok(());
         }
         self.check_without_claim(name, found).await
     }
 
     /// Comes before an answer that rests on what was `found`, which nobody owns or is going to claim.
-    pub(super) async fn check_without_claim(
+    pub async fn check_without_claim(
         self: &Arc<Self>,
         name: &Name,
         found: Option<Head>,
     ) -> Result<(), Error> {
         let host = &self.context.host;
         let wait_until = self.listing_deadline(found.as_ref().and_then(|head| head.owner));
-        let (registry, name, (tell, checked)) = (self.clone(), name.clone(), oneshot::channel());
-        let check = async move {
-            let Some(head) = found else { return registry.look_for_head(&name).await.map(drop) };
-            let bucket = &registry.context.bucket;
-            let listed = list_from(bucket, &name, head.position).await?;
-            let checked = registry.check_unclaimed(&name, &head, &listed).await;
-            if let Err(damage @ Error::Damaged(_)) = &checked {
-                refuse_every_head(bucket, &name, damage).await?;
-            }
-            checked
-        };
-        host.detach(Share::current().scope(Box::pin(check).map(|it| drop(tell.send(it)))));
+        let (lister, name, (tell, checked)) = (self.clone(), name.clone(), oneshot::channel());
+        host.detach(Share::current().scope(async move {
+            let check = Box::pin(lister.list_and_judge(&name, found));
+            let _ = tell.send(lister.in_turn(wait_until.is_some(), check).await);
+        }));
         let Some(deadline) = wait_until else { return Ok(()) };
         host.until(deadline, checked).await.ok().and_then(Result::ok).map_or(Ok(()), only_damage)
     }
 
+    async fn list_and_judge(&self, name: &Name, found: Option<Head>) -> Result<(), Error> {
+        let Some(head) = found else { return self.look_for_head(name).await.map(drop) };
+        let bucket = &self.context.bucket;
+        let listed = list_from(bucket, name, head.position).await?;
+        let checked = self.check_unclaimed(name, &head, &listed).await;
+        if let Err(damage @ Error::Damaged(_)) = &checked {
+            refuse_every_head(bucket, name, damage).await?;
+        }
+        checked
+    }
+
     /// Makes sure that a name with no head and no floor is unused. If its head is lost, this leaves a
     /// floor, so that every later request gets the error without a listing.
-    pub(super) async fn look_for_head(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
+    pub async fn look_for_head(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
         let bucket = &self.context.bucket;
         let found =
             look_for_head(bucket, name).await.inspect_err(|error| report_damage(name, error));
@@ -172,7 +190,7 @@ impl Registry {
     }
 
     /// Holds a head that we have not claimed against what was `listed` after it was read.
-    pub(super) async fn check_unclaimed(
+    pub async fn check_unclaimed(
         &self,
         name: &Name,
         head: &Head,

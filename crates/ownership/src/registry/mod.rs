@@ -43,7 +43,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::placement::{Assignment, Followed};
 use crate::registry::intent::{Creation, Intent};
-use crate::registry::listing_check::AbsentNames;
+use crate::registry::listing_check::Lister;
 use crate::registry::owned::Owned;
 use crate::registry::passed_on::PassedOn;
 use crate::registry::places::{Places, Queue};
@@ -96,7 +96,7 @@ pub(crate) struct Registry {
     pub successors: Successors,
     pub passed_on: PassedOn,
     released_heads: ReleasedHeads,
-    absent_names: AbsentNames,
+    lister: Arc<Lister>,
     pub sweep_order: Mutex<SweepOrder>,
     pub places: Places,
     /// Brings the controller's next releases forward.
@@ -107,12 +107,13 @@ pub(crate) struct Registry {
 
 impl Registry {
     pub fn new(context: Context, upstream: fn(Weak<Self>) -> Arc<dyn Upstream>) -> Arc<Self> {
+        let context = Arc::new(context);
         Arc::new_cyclic(|registry| Self {
             followers: Followers::new(&context, upstream(registry.clone())),
             released_heads: ReleasedHeads::new(&context),
-            absent_names: AbsentNames::default(),
+            lister: Lister::new(context.clone()),
             places: Places::within(context.settings.max_open_namespaces),
-            context: Arc::new(context),
+            context,
             held: RwLock::default(),
             followed: RwLock::default(),
             is_stopping: AtomicBool::new(false),
@@ -406,7 +407,7 @@ impl Registry {
             || context.cluster.view().roster.was_upgraded;
         let is_listed = found.is_none() && may_lack_floor;
         if is_listed {
-            found = self.look_for_head(name).await?;
+            found = self.lister.look_for_head(name).await?;
         }
         let unwritten = Head::unwritten();
         let head = found.as_ref().map_or(&unwritten, |saved| &saved.head);
@@ -423,7 +424,7 @@ impl Registry {
         let is_gone = head.is_blank() && head.ahead_of_floor != Some(Aspect::Contents);
         let is_unwanted = head.owner.is_none() && is_gone && !intent.may_create().await;
         if is_unwanted && !is_listed {
-            Box::pin(self.check_absent(name, found.as_ref().map(|_| head.clone()))).await?;
+            Box::pin(self.lister.check_absent(name, found.as_ref().map(|_| head.clone()))).await?;
         }
         let (view, now) = (context.cluster.view(), context.host.now());
         let facts = Facts::gather(head, &view, intent.may_claim, is_unwanted, now);
@@ -435,10 +436,10 @@ impl Registry {
         let lacks_floor = head.name.is_some() && head.stored.is_none();
         if lacks_floor {
             let listed = Box::pin(list_abridged(&context.bucket, name)).await?.listed;
-            Box::pin(self.check_unclaimed(name, head, &listed)).await?;
+            Box::pin(self.lister.check_unclaimed(name, head, &listed)).await?;
         }
         let is_checked = lacks_floor || is_listed && found.is_none();
-        let listing = (!is_checked).then(|| self.start_listing(name, head, was_ours));
+        let listing = (!is_checked).then(|| self.lister.start(name, head, was_ours));
         if head.failed_opens.is_none() && head.owner.is_none() {
             self.passed_on.forget(name);
         }
@@ -481,7 +482,7 @@ impl Registry {
         // With a lease, a follower's probes would trust our clock, which the query's router may not.
         if fenced.is_err() && purpose != Purpose::Write && !context.cluster.has_lease() {
             if self.follower(name).is_none() {
-                Box::pin(self.check_without_claim(name, Some(head.clone()))).await?;
+                Box::pin(self.lister.check_without_claim(name, Some(head.clone()))).await?;
             }
             let replica = || Replica::new(context.clone(), name.clone());
             let start = || Follower::start(replica(), owner, &self.followers);
