@@ -116,6 +116,7 @@ async fn no_write_query_or_takeover_waits_for_a_listing() {
     // With every listing taking hours, a request that waited for one would never be answered.
     let all = Profile { list_factor: Some(100_000), ..Default::default() };
     cluster.set_faults(&Faults { all, ..Default::default() }).await.unwrap();
+    let start = Instant::now();
     table.upsert(&cluster.client(0), 0..100, 1).await;
     let cast = cluster.cast(&table.name).await;
     cast.owner.kill().await;
@@ -123,7 +124,9 @@ async fn no_write_query_or_takeover_waits_for_a_listing() {
         table.upsert(&cast.through_other, 50..150, version).await;
         table.check(&cast.through_other).await;
     }
-    assert_eq!(cluster.traffic(&table.name).await.unwrap().total.list, 2, "one for each claim");
+    // Each claim makes one, which is sent again after five seconds without a reply.
+    let listings = cluster.traffic(&table.name).await.unwrap().total.list;
+    assert!(listings <= 2 + start.elapsed().as_secs() / 5, "{listings} listings");
 }
 
 #[tokio::test]

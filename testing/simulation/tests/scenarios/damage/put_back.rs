@@ -124,3 +124,21 @@ fn queries_of_absent_names_make_few_listings() {
         assert_eq!(listings.count(), 256);
     });
 }
+
+#[test]
+fn a_takeover_waits_for_no_listing_even_just_after_a_full_stop() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            fleet.replace_all().await;
+            let (owner, other) = create(client).await;
+            fleet.await_sponsors().await;
+            let _held = Vec::from_iter(fleet.addresses().map(|it| world.hold_listings(it)));
+            fleet.kill(owner);
+            let killed = world.now();
+            succeed(client, other, READ).await;
+            assert!(world.now() - killed < ms(5_000), "it took {:?}", world.now() - killed);
+        },
+    );
+}
