@@ -80,8 +80,7 @@ impl PulseMark {
         Self(shared.first_token, shared.lock().0.pulse.saved)
     }
 
-    /// Whether `bucket` shows that the pulse came this far there. It no longer does once the process has
-    /// stopped in good order.
+    /// Whether `bucket` shows that the pulse came this far there.
     pub async fn is_in(self, bucket: &Bucket) -> Result<bool, Unreachable> {
         let Self(token, count) = self;
         match bucket.get(&key(token)).await? {
