@@ -141,9 +141,12 @@ fn a_namespace_that_was_idle_is_found_on_its_holders_by_the_first_query() {
     tell(with_early_release, async |client| {
         create_spread(client).await;
         let is_released = || client.fleet.holders(NAME).is_empty();
-        client.fleet.world.wait_for(ms(900_000), is_released).await.unwrap();
-        // The nodes forget the layout.
-        sleep(ms(31_000)).await;
+        let (world, give_up) = (&client.fleet.world, client.fleet.world.now() + ms(900_000));
+        world.wait_for(ms(900_000), is_released).await.unwrap();
+        // The nodes forget the layout, unless a sweep opens the namespace meanwhile.
+        while world.wait_for(ms(31_000), || !is_released()).await.is_some() {
+            world.wait_for(give_up - world.now(), is_released).await.unwrap();
+        }
         client.perform(NAME, READ).await;
         let parts = parts(client);
         assert!(parts.len() > 1 && parts.iter().all(|(_, is_warm)| *is_warm), "{parts:?}");
