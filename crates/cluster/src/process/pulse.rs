@@ -96,6 +96,8 @@ pub(super) struct Pulse {
     /// Raised for each attempt, so that no two have the same bytes.
     sent: u64,
     tag: Option<Tag>,
+    /// Whether it may be written anew. Until it is, new members take our store for another.
+    is_to_be_replaced: bool,
 }
 
 /// The store holds an older count than it did, or has none and is not that of our peers.
@@ -115,7 +117,9 @@ impl Pulse {
     pub(super) async fn run(mut self, shared: Arc<Shared>) {
         absence::begin_watching(&shared);
         loop {
-            shared.host.sleep(PERIOD).await;
+            let pause =
+                if std::mem::take(&mut self.is_to_be_replaced) { RETRY_PAUSE } else { PERIOD };
+            shared.host.sleep(pause).await;
             if self.beat(&shared).await.is_err() {
                 return shared.stop_for_good();
             }
@@ -137,6 +141,7 @@ impl Pulse {
         for _ in 0..READS_BEFORE_STOPPING {
             let Ok(found) = shared.bucket.get_once(&key).await else { return Ok(()) };
             let beat = found.as_ref().and_then(|it| envelope::decode::<Beat>(&it.body).ok());
+            let is_missing = beat.is_none();
             let count = match beat {
                 Some(beat) if beat.count >= saved => beat.count,
                 Some(_) => continue,
@@ -156,6 +161,7 @@ impl Pulse {
                     }
                 }
             };
+            self.is_to_be_replaced = is_missing;
             self.go_on_from(shared, count, found.map(|object| object.tag));
             return Ok(());
         }
