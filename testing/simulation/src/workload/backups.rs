@@ -1,5 +1,6 @@
 //! Copies of a namespace that is being written. What a copy holds counts as a read of its source.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_model::LifeId;
@@ -65,7 +66,16 @@ impl Workload {
             if is_in(first_life) {
                 last_in_life = began;
             }
-            match client.send_numbered(node, backup, copy, retry_count, patience).await {
+            let mut attempt = pin!(client.send_numbered(node, backup, copy, retry_count, patience));
+            let attempt = loop {
+                // The first life may begin and end while one attempt is under way.
+                tokio::select! {
+                    biased;
+                    attempt = &mut attempt => break attempt,
+                    () = sleep(ms(1)), if first_life.is_none() => first_life = self.life_of(source),
+                }
+            };
+            match attempt {
                 Attempt::Answered(Answer::Yes)
                     if retry_count > 0
                         && self.plan().deletes_namespaces()
