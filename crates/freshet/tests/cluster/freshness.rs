@@ -116,7 +116,7 @@ async fn no_write_query_or_takeover_waits_for_a_listing() {
     // With every listing taking hours, a request that waited for one would never be answered.
     let all = Profile { list_factor: Some(100_000), ..Default::default() };
     cluster.set_faults(&Faults { all, ..Default::default() }).await.unwrap();
-    let start = Instant::now();
+    let start = std::time::Instant::now();
     table.upsert(&cluster.client(0), 0..100, 1).await;
     let cast = cluster.cast(&table.name).await;
     cast.owner.kill().await;
