@@ -34,6 +34,7 @@ and follows the guide to get back both histories, though without adopting or exp
 
 Every claim [lists the namespace](../../crates/ownership/src/registry/listing_check.rs) beside its swap. So does a follower that stands in for an owner which cannot be fenced, and a 404 that rests on a deleted head.
 After a full stop, requests wait for that listing, so nothing is answered from an old head or written on top of it. Otherwise it is judged in the background.
+On real processes, the first query and the first write after such a restart had each got a 200, and now get a 500.
 
 **What remains.** Only a listing can tell, as the end of the next section shows. So a request that is answered before one has come back is answered alike under the old head and a current one.
 A takeover in a running cluster is promised not to wait for a listing, and a cluster must serve while listings fail. In those two cases the owner answers from old state and takes writes until the listing ends, but [deletes nothing that it inherited](old_head_gets_objects_collected.md).

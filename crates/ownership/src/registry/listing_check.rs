@@ -200,7 +200,7 @@ impl Lister {
         let is_replayed = |it: Position| head.position <= it && it.epoch <= head.epoch;
         let room = &Room::new(host, &self.context.memory);
         let checked =
-            check_none_is_newer(host, bucket, name, (head, &listed), is_replayed, room).await;
+            check_none_is_newer(host, bucket, name, (head, listed), is_replayed, room).await;
         if let Err(Error::Damaged(_)) = checked {
             claim::check_not_overtaken(&self.context, name, head).await?;
         }
