@@ -9,6 +9,7 @@ use freshet_governor::{Governor, Pool};
 use freshet_host::{Host, Instant};
 use freshet_model::{Error, refuse};
 use freshet_storage::errors::{unavailable, unreachable};
+use freshet_storage::receipts::bundles::Bundles;
 use freshet_storage::verify::scrub::Scrubber;
 
 use crate::Settings;
@@ -72,6 +73,7 @@ pub struct Context {
     pub inline_writes: InlineBudget,
     pub(crate) put_budget: PutBudget,
     pub(crate) inherited_receipts: InheritedReceipts,
+    pub(crate) bundles: Bundles,
 }
 
 impl Context {
@@ -117,6 +119,7 @@ impl Context {
             fold_budget: FoldBudget::default(),
             inline_writes: InlineBudget::default(),
             inherited_receipts,
+            bundles: Bundles::default(),
         }
     }
 

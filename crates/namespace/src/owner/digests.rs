@@ -12,7 +12,7 @@ use freshet_format::ObjectId;
 use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Instant, Lane};
 use freshet_model::Error;
-use freshet_storage::errors::{unavailable, unreachable};
+use freshet_storage::errors::unavailable;
 use freshet_storage::head::digests::{DigestInfo, Digests};
 use freshet_storage::head::{Head, ReceiptsInfo};
 use freshet_storage::receipts::digest::{TRACE_BYTES, Trace, Traces};
@@ -112,8 +112,7 @@ async fn store_digest(tenure: &Tenure) -> Result<Digests, Error> {
     let id = ObjectId(context.host.token());
     let encode = move || Traces::new(traces, now).encode(id);
     if let Some((info, body)) = context.host.compute(Lane::Background, encode).await {
-        bucket.put(&info.key(), body.into()).await.map_err(unreachable)?;
-        objects.push(info);
+        objects.push(context.bundles.store(bucket, info, body).await?);
     }
     Ok(Digests { objects, through })
 }

@@ -34,4 +34,15 @@ pub struct DigestInfo {
     pub traces: u32,
     /// For how many each block has room.
     pub(crate) block_traces: u32,
+    /// `None` if it is an object of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) bundle: Option<PlaceInBundle>,
+}
+
+/// Where a digest is in a [bundle](crate::receipts::bundles).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PlaceInBundle {
+    pub id: ObjectId,
+    pub until: i64,
+    pub offset: u64,
 }

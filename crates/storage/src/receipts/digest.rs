@@ -91,7 +91,8 @@ impl Traces {
     pub fn encode(self, id: ObjectId) -> Option<(DigestInfo, Vec<u8>)> {
         let Self(mut traces) = self;
         let until = traces.iter().map(|trace| trace.until()).max()?;
-        let info = DigestInfo { id, until, traces: traces.len() as u32, block_traces: 0 };
+        let info =
+            DigestInfo { id, until, traces: traces.len() as u32, block_traces: 0, bundle: None };
         traces.sort_unstable_by_key(|trace| info.block_of(trace.hash));
         let start = |block| traces.partition_point(|trace| info.block_of(trace.hash) < block);
         let blocks = (0..info.blocks()).map(|block| &traces[start(block)..start(block + 1)]);
@@ -109,7 +110,8 @@ impl Traces {
 impl DigestInfo {
     /// Where it is in the bucket.
     pub fn key(&self) -> String {
-        paths::digest(self.until, self.id)
+        let (until, id) = self.bundle.map_or((self.until, self.id), |it| (it.until, it.id));
+        paths::digest(until, id)
     }
 
     fn blocks(&self) -> u64 {
@@ -146,8 +148,9 @@ impl DigestInfo {
         let (key, block_bytes) =
             (self.key(), HEADER_BYTES + self.block_traces as usize * TRACE_BYTES);
         let range = first * block_bytes as u64..(first + count) * block_bytes as u64;
-        let bytes = bucket.get_range(&key, range.clone()).await.map_err(unreachable)?;
-        let bytes = bytes.ok_or_else(|| missing(&key))?;
+        let start = self.bundle.map_or(0, |it| it.offset);
+        let bytes = bucket.get_range(&key, start + range.start..start + range.end).await;
+        let bytes = bytes.map_err(unreachable)?.ok_or_else(|| missing(&key))?;
         if bytes.len() as u64 != range.end - range.start {
             return Err(damaged(&key, "it is cut short"));
         }

@@ -117,6 +117,39 @@ fn a_digest_lasts_for_a_day_and_is_then_collected_unprompted() {
 }
 
 #[test]
+fn brief_namespaces_share_one_object_in_which_each_finds_just_its_own_changes() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let write_all = async |id: u64, retry_count: u16| {
+                let write = |number: u64| {
+                    let request = http::Request::post(format!("/v2/namespaces/brief-{number}"))
+                        .header("x-stainless-retry-count", retry_count);
+                    crate::keys::send(
+                        client,
+                        0,
+                        request,
+                        json!({"upsert_rows": [{"id": id + number}]}),
+                    )
+                };
+                join_all((0..20).map(write)).await
+            };
+            assert_eq!(write_all(0, 0).await, [200; 20]);
+            for number in 0..20 {
+                client
+                    .insist(client.unique(), &format!("brief-{number}"), &Operation::Delete)
+                    .await;
+            }
+            sleep(ms(900_000)).await;
+            assert_eq!(digests(client).len(), 1);
+            shut_down_for(client, ms(0)).await;
+            assert_eq!(write_all(0, 1).await, [503; 20]);
+            assert_eq!(write_all(1, 1).await, [200; 20]);
+        },
+    );
+}
+
+#[test]
 fn a_lost_or_damaged_digest_refuses_every_resend_and_no_first_attempt() {
     for replacement in [None, Some("spoilt, and long enough for a block")] {
         tell(
