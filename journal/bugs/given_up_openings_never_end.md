@@ -23,4 +23,4 @@ its owner, the script passed, in one run.
 
 ## Cost
 
-A node of 256 MiB makes 40 claims at once, and larger ones more. Tenants do not take turns for those.
+A node of 256 MiB makes 40 claims at once, and larger ones more. One tenant gets half of those.

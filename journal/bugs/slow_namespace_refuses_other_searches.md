@@ -1,10 +1,9 @@
-# Stuck namespaces can get their key's other queries across namespaces refused
+# Stuck namespaces got their key's other queries across namespaces refused
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost service
 - **Found by:** an independent tester of the core
-- **Test:** `queries_that_wait_for_one_stuck_namespace_leave_turns_to_their_keys_others` in `crates/freshet/tests/cluster/backpressure.rs`
-- **Left:** If over a hundred are stuck, their steps still take every turn, as a tester of the fix found (many_stuck_namespaces_refuse_searches). `queries_that_wait_for_many_stuck_namespaces_leave_turns_too` is expected to fail.
+- **Test:** `queries_that_wait_for_one_stuck_namespace_leave_turns_to_their_keys_others`, `queries_that_wait_for_many_stuck_namespaces_leave_turns_too` in `crates/freshet/tests/cluster/backpressure.rs`
 
 ## How it showed
 
@@ -16,8 +15,11 @@ It came from [a fix](overloaded_fanouts_all_fail.md). A query kept its 128 turns
 
 ## Fix
 
-After half a second with no reply, a query keeps only the turns of its steps in flight.
+After half a second with no reply, a query gives its turns back. Its steps in flight count against a second bound, of
+4,096 for each key. To keep the turns of just those steps was not enough if over a hundred namespaces were stuck
+(many_stuck_namespaces_refuse_searches).
 
 ## Cost
 
-If such a query goes on, its later steps are bounded by memory alone.
+If such a query goes on, its later steps are bounded by memory alone. A key with 40 of the widest queries stalled on one
+node still gets 429s there.

@@ -49,6 +49,8 @@ pub enum Priority {
 const PRIORITIES: usize = 11;
 /// For each deferrable byte that a full device carries, it carries this many others.
 const BYTES_PER_DEFERRABLE_BYTE: u64 = 32;
+/// A key that holds less than one part in this many of a priority's requests is *modest*.
+const MODEST_ONE_IN: u64 = 4;
 
 /// What some work asks of a device.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -98,6 +100,7 @@ struct State {
 struct Class {
     limits: Limits,
     held: Cost,
+    requests_by_tenant: BTreeMap<u64, u64>,
     travelling_bytes: u64,
     waiting: BTreeMap<Ticket, (Cost, oneshot::Sender<Permit>)>,
     /// Whose waiter went last.
@@ -105,6 +108,16 @@ struct Class {
 }
 
 impl Class {
+    /// Whether `tenant` may go beyond the limit, by half of it at most. Calls that fail keep their places while
+    /// they are retried, so one key whose objects the store throttles could otherwise shut out all others.
+    fn spares(&self, tenant: u64, cost: Cost) -> bool {
+        let (own, most) =
+            (self.requests_by_tenant.get(&tenant).unwrap_or(&0), self.limits.most.requests);
+        cost.bytes == 0
+            && own + cost.requests <= most / MODEST_ONE_IN
+            && (most..most + most / 2).contains(&self.held.requests)
+    }
+
     /// The first waiter of the key whose turn it is.
     fn next_waiter(&self) -> Option<(Ticket, &Cost)> {
         let from = Ticket { tenant: self.last_tenant.wrapping_add(1), rank: 0, arrival: 0 };
@@ -117,6 +130,7 @@ impl Class {
 pub struct Permit {
     queue: Queue,
     priority: Priority,
+    tenant: u64,
     cost: Cost,
     travelling_bytes: u64,
 }
@@ -142,6 +156,10 @@ impl Priority {
         Self::Write,
         Self::Upkeep,
     ];
+
+    fn is_for_logs(self) -> bool {
+        matches!(self, Self::Commit | Self::Lookup | Self::Replay)
+    }
 }
 
 impl Cost {
@@ -195,8 +213,9 @@ impl Queue {
         let granted = {
             let mut state = self.0.state.lock();
             let cost = cost.at_most(state.classes[priority as usize].limits.most);
-            if state.is_unopposed(priority, cost) {
-                return state.grant(self, priority, cost);
+            let is_spared = || state.classes[priority as usize].spares(ticket.tenant, cost);
+            if state.is_unopposed(priority, cost) || priority.is_for_logs() && is_spared() {
+                return state.grant(self, (priority, ticket.tenant), cost);
             }
             let (sender, granted) = oneshot::channel();
             state.classes[priority as usize].waiting.insert(ticket, (cost, sender));
@@ -210,7 +229,9 @@ impl Queue {
     /// A turn, if there is no need to wait for it.
     pub fn try_enter(&self, priority: Priority, cost: Cost) -> Option<Permit> {
         let mut state = self.0.state.lock();
-        state.is_unopposed(priority, cost).then(|| state.grant(self, priority, cost))
+        state
+            .is_unopposed(priority, cost)
+            .then(|| state.grant(self, (priority, Share::current().tenant.0), cost))
     }
 
     /// Changes the bytes that one priority may hold.
@@ -260,7 +281,7 @@ impl Queue {
             let (ticket, _) = class.next_waiter().expect("it was chosen for its waiter");
             let (cost, sender) = class.waiting.remove(&ticket).expect("it has just been found");
             class.last_tenant = ticket.tenant;
-            grants.push((sender, state.grant(self, priority, cost)));
+            grants.push((sender, state.grant(self, (priority, ticket.tenant), cost)));
         }
         // A permit whose caller has just left is dropped here, and that takes the lock.
         drop(state);
@@ -306,7 +327,7 @@ impl State {
         None
     }
 
-    fn grant(&mut self, queue: &Queue, priority: Priority, cost: Cost) -> Permit {
+    fn grant(&mut self, queue: &Queue, (priority, tenant): (Priority, u64), cost: Cost) -> Permit {
         if priority != Priority::Deferrable {
             self.owed_bytes = self.owed_bytes.saturating_sub(cost.bytes);
         } else if self.travelling_bytes + cost.bytes > self.window_bytes {
@@ -314,9 +335,12 @@ impl State {
         }
         let class = &mut self.classes[priority as usize];
         class.held = class.held + cost;
+        if priority.is_for_logs() {
+            *class.requests_by_tenant.entry(tenant).or_default() += cost.requests;
+        }
         class.travelling_bytes += cost.bytes;
         self.travelling_bytes += cost.bytes;
-        Permit { queue: queue.clone(), priority, cost, travelling_bytes: cost.bytes }
+        Permit { queue: queue.clone(), priority, tenant, cost, travelling_bytes: cost.bytes }
     }
 
     fn release(&mut self, priority: Priority, held: Cost, travelling_bytes: u64) {
@@ -350,6 +374,10 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.queue.0.state.lock();
         state.release(self.priority, self.cost, self.travelling_bytes);
+        let held = &mut state.classes[self.priority as usize].requests_by_tenant;
+        if let Some(own) = held.remove(&self.tenant).filter(|own| *own > self.cost.requests) {
+            held.insert(self.tenant, own - self.cost.requests);
+        }
         self.queue.let_through(state);
     }
 }
@@ -406,12 +434,16 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug throttled_tenant_stalls_others")]
     fn a_key_that_holds_every_place_for_commits_leaves_a_few_to_others() {
         let queue = queue();
-        let _retried = Vec::from_iter(std::iter::from_fn(|| at_once(&queue, Commit, 0)));
-        let other = queue.enter(Commit, Ticket { tenant: 7, ..queue.ticket(0) }, Cost::of_bytes(0));
-        assert!(other.now_or_never().is_some(), "known bug throttled_tenant_stalls_others");
+        let fill = |tenant| {
+            let enter =
+                || queue.enter(Commit, Ticket { tenant, ..queue.ticket(0) }, Cost::of_bytes(0));
+            Vec::from_iter(std::iter::from_fn(|| enter().now_or_never()))
+        };
+        for _ in 0..2 {
+            assert_eq!([1, 2, 3, 4].map(fill).each_ref().map(Vec::len), [100, 25, 25, 0]);
+        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ pub mod planting;
 mod pool;
 mod share;
 mod system;
+mod tenant_turns;
 mod virtual_time;
 pub mod vital;
 
@@ -26,6 +27,7 @@ pub use backoff::Backoff;
 pub use instant::Instant;
 pub use machine::{Lane, Machine};
 pub use share::{Account, Share, Stop};
+pub use tenant_turns::TenantTurns;
 
 /// A running task. Dropping it cancels the task; awaiting it gives the task's output.
 pub type Task<T> = RemoteHandle<T>;

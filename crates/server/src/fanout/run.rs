@@ -38,7 +38,7 @@ const COPIES_OF_STEP: usize = 4;
 /// A step that gets a 429 is sent again after this pause, until the first such is so long ago.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(100);
 const MAX_TIME_REFUSED: Duration = Duration::from_secs(5);
-/// After so long with no reply, a run keeps only the turns of its steps in flight. Otherwise one stuck namespace
+/// After so long with no reply, a run gives its turns back. Otherwise one stuck namespace
 /// would hold up all its key's queries.
 const STALL: Duration = Duration::from_millis(500);
 /// A node that is not told of a release within this time lets the snapshots expire.
@@ -174,7 +174,8 @@ impl<'a> Run<'a> {
             let ended = match host.timeout(STALL, calls.next()).await {
                 Ok(ended) => ended,
                 Err(_) => {
-                    self.turn.lock().keep(calls.len());
+                    let tenant = self.plan.template.tenant;
+                    self.router.fanout_turns.stall(tenant, &mut self.turn.lock(), calls.len());
                     calls.next().await
                 }
             };
