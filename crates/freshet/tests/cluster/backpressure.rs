@@ -161,10 +161,9 @@ async fn queries_that_wait_for_one_stuck_namespace_leave_turns_to_their_keys_oth
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug slow_namespace_refuses_other_searches")]
 async fn queries_that_wait_for_many_stuck_namespaces_leave_turns_too() {
     let status = status_beside_queries_of_stuck_namespaces(130).await;
-    assert_eq!(status, 200, "known bug slow_namespace_refuses_other_searches");
+    assert_eq!(status, 200);
 }
 
 async fn status_beside_queries_of_stuck_namespaces(stuck: usize) -> u16 {
