@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use crate::attempts::{self, Attempts, Kind, NO_REPLY, Unreachable};
 use crate::health::{Access, Health};
 use crate::link::{Link, read_cost};
-use crate::queue::{Cost, Permit, Priority, Queue};
+use crate::queue::{Cost, MIN_READ_BYTES, Permit, Priority, Queue};
 use crate::rewrites::RecentSwaps;
 use crate::sparing::Room;
 use crate::store::KEYS_PER_REQUEST;
@@ -340,6 +340,12 @@ impl Bucket {
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
         self.check_not_withheld(key).await?;
+        // A replay peeks at each slot's mirror. A small node has few places for ranges, since their bodies can be large.
+        if self.run.is_some() && (1..=MIN_READ_BYTES).contains(&range.end) {
+            let (kind, progress) = (&self.kinds.replay, &Progress::default());
+            let _permit = self.turn(kind, NO_BYTES).await?;
+            return Ok(self.transfer(kind, key, Some(range), progress).await?.map(|it| it.body));
+        }
         self.get_parts((&self.kinds.range, PART_BYTES), None, key, range).await
     }
 

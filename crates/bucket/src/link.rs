@@ -11,14 +11,12 @@ use metrics::gauge;
 use parking_lot::Mutex;
 
 use crate::health::Monitor;
-use crate::queue::{Cost, Limits, Permit, Priority, Queue};
+use crate::queue::{Cost, Limits, MIN_READ_BYTES, Permit, Priority, Queue};
 use crate::resends::Resends;
 use crate::transfers::Transfers;
 use crate::window::{self, Window};
 
 const MIB: u64 = 1 << 20;
-/// A request costs both ends about as much as receiving this does, so no read counts for less.
-const MIN_READ_BYTES: u64 = 32 << 10;
 /// A connection that has carried a large body keeps a buffer of up to 400 KB, and 200 KB on average.
 /// With this much memory for reads, those that the usual limits allow for blocks and records take a third.
 const ALL_CONNECTIONS_FROM_BYTES: u64 = 1536 * MIB;

@@ -51,6 +51,8 @@ const PRIORITIES: usize = 11;
 const BYTES_PER_DEFERRABLE_BYTE: u64 = 32;
 /// A key that holds less than one part in this many of a priority's requests is *modest*.
 const MODEST_ONE_IN: u64 = 4;
+/// A request costs both ends about as much as receiving this does, so no read counts for less.
+pub(crate) const MIN_READ_BYTES: u64 = 32 << 10;
 
 /// What some work asks of a device.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -113,9 +115,16 @@ impl Class {
     fn spares(&self, tenant: u64, cost: Cost) -> bool {
         let (own, most) =
             (self.requests_by_tenant.get(&tenant).unwrap_or(&0), self.limits.most.requests);
-        cost.bytes == 0
+        cost.bytes <= MIN_READ_BYTES
             && own + cost.requests <= most / MODEST_ONE_IN
             && (most..most + most / 2).contains(&self.held.requests)
+    }
+
+    /// The first waiter of `tenant`, if it is spared.
+    fn spared_waiter(&self, tenant: u64) -> Option<Ticket> {
+        let (ticket, (cost, _)) =
+            self.waiting.range(Ticket { tenant, rank: 0, arrival: 0 }..).next()?;
+        self.spares(ticket.tenant, *cost).then_some(*ticket).filter(|it| it.tenant == tenant)
     }
 
     /// The first waiter of the key whose turn it is.
@@ -157,8 +166,9 @@ impl Priority {
         Self::Upkeep,
     ];
 
+    /// A range is how a commit or a replay sees that an entry is there.
     fn is_for_logs(self) -> bool {
-        matches!(self, Self::Commit | Self::Lookup | Self::Replay)
+        matches!(self, Self::Commit | Self::Lookup | Self::Replay | Self::Range)
     }
 }
 
@@ -378,7 +388,16 @@ impl Drop for Permit {
         if let Some(own) = held.remove(&self.tenant).filter(|own| *own > self.cost.requests) {
             held.insert(self.tenant, own - self.cost.requests);
         }
+        // A spare place passes to the same key's next call.
+        let class = &mut state.classes[self.priority as usize];
+        let heir = self.priority.is_for_logs().then(|| class.spared_waiter(self.tenant)).flatten();
+        let heir = heir.and_then(|ticket| class.waiting.remove(&ticket));
+        let place = (self.priority, self.tenant);
+        let passed = heir.map(|(cost, sender)| (sender, state.grant(&self.queue, place, cost)));
         self.queue.let_through(state);
+        if let Some((sender, permit)) = passed {
+            let _ = sender.send(permit);
+        }
     }
 }
 
@@ -444,6 +463,19 @@ mod tests {
         for _ in 0..2 {
             assert_eq!([1, 2, 3, 4].map(fill).each_ref().map(Vec::len), [100, 25, 25, 0]);
         }
+    }
+
+    #[test]
+    fn a_key_whose_small_ranges_are_stuck_holds_up_none_of_another() {
+        let limits = Limits { most: Cost { requests: 4, bytes: 100 }, assured: 1.0 };
+        let (queue, range) = (Queue::new(100, |_| limits), Priority::Range);
+        let _stuck = Vec::from_iter(std::iter::from_fn(|| at_once(&queue, range, 1)));
+        let enter =
+            || queue.enter(range, Ticket { tenant: 7, ..queue.ticket(0) }, Cost::of_bytes(1));
+        let (first, mut second) = (enter().now_or_never().unwrap(), enter().boxed());
+        assert!((&mut second).now_or_never().is_none());
+        drop(first);
+        assert!(second.now_or_never().is_some());
     }
 
     #[test]

@@ -21,3 +21,14 @@ async fn sparing_reads_of_large_objects_take_turns() {
     let ends = join_all((0..40).map(read)).await;
     assert!(ends.iter().all(|end| ends.iter().filter(|it| *it == end).count() <= 4), "{ends:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_peeks_at_hundreds_of_objects_at_once_however_small_its_node() {
+    let (store, bucket) = Scripted::new();
+    store.plant("key", vec![7; 100]).await;
+    bucket.limit_reads(0);
+    let replay = bucket.replaying();
+    let peek = async |_| store.timed(replay.get_range("key", 0..33)).await.1;
+    let alone = peek(0).await;
+    assert_eq!(join_all((0..300).map(peek)).await, [alone; 300]);
+}
