@@ -20,5 +20,7 @@ mod tests;
 pub use crew::{Crew, Helpers, with_crew};
 pub use headroom::{Gauge, Lack, Step, StepCost};
 pub use memory::{Governor, Load, Pool, Refusal, Reservation, Tenant, UNCHARGED_REQUEST_BYTES};
-pub use meter::{Scratch, catch_panic, hold, release, spend, supervise, supervise_steps, within};
+pub use meter::{
+    Scratch, catch_panic, hold, release, sort, spend, supervise, supervise_steps, within,
+};
 pub use stages::{Stage, Stages};

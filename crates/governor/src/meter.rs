@@ -9,6 +9,9 @@ use scoped_tls_hkt::scoped_thread_local;
 /// Supervisors are asked once for this much counted work. Counts may be ten times too low, and
 /// work still stops within a few milliseconds.
 const NANOS_BETWEEN_CHECKS: u64 = 200_000;
+/// A longer sort counts its comparisons.
+const MAX_UNCOUNTED_SORT: usize = 1 << 14;
+const COMPARISON_NANOS: u64 = 5;
 
 thread_local! {
     static NANOS_UNTIL_CHECK: Cell<u64> = const { Cell::new(NANOS_BETWEEN_CHECKS) };
@@ -36,6 +39,17 @@ fn check(nanos: u64) {
     if CHECK.is_set() {
         CHECK.with(|check| check(spent_before.saturating_add(nanos)));
     }
+}
+
+/// An unstable sort that can be interrupted.
+pub fn sort<T: Ord>(items: &mut [T]) {
+    if items.len() <= MAX_UNCOUNTED_SORT {
+        return items.sort_unstable();
+    }
+    items.sort_unstable_by(|left, right| {
+        spend(COMPARISON_NANOS);
+        left.cmp(right)
+    });
 }
 
 /// Counts `bytes` that will stay in memory until the request ends. It does not return if there is no room.

@@ -78,7 +78,7 @@ impl Operator {
         match self {
             Self::Eq if operand.is_empty() => null,
             Self::Eq | Self::In | Self::Contains | Self::ContainsAny => {
-                operand.sort_unstable();
+                freshet_governor::sort(&mut operand);
                 operand.dedup();
                 Filter::In(field, operand)
             }
@@ -112,5 +112,17 @@ impl Operator {
 impl fmt::Display for Operator {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Debug::fmt(self, formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sorting_of_a_long_operand_can_be_stopped() {
+        let values = (0..100_000).map(|it| Scalar::Uint(it * 7919 % 100_000)).collect();
+        let sort = || Operator::In.filter(Field::Id, values);
+        assert!(freshet_governor::supervise(|| true, sort).is_none());
     }
 }

@@ -360,7 +360,7 @@ impl Snapshot {
 /// In ascending order, ids that share a page of a dictionary are looked up together.
 fn sorted_keys<'a>(ids: impl IntoIterator<Item = &'a Id>) -> Vec<Key<'a>> {
     let mut keys: Vec<_> = ids.into_iter().map(|id| Key::of(&id.0)).collect();
-    keys.sort_unstable();
+    freshet_governor::sort(&mut keys);
     keys.dedup();
     keys
 }

@@ -228,7 +228,7 @@ pub(super) fn check_value_count(values: usize) -> Result<(), Error> {
 /// Refuses an id that comes twice.
 pub(super) fn check_distinct<'a>(ids: impl Iterator<Item = &'a Id>) -> Result<(), Error> {
     let mut ids: Vec<_> = ids.collect();
-    ids.sort_unstable();
+    freshet_governor::sort(&mut ids);
     match ids.windows(2).find(|pair| pair[0] == pair[1]) {
         Some(pair) => refuse!("duplicate id {}: a write may name an id once", id_literal(pair[0])),
         None => Ok(()),

@@ -47,7 +47,7 @@ impl Snapshot {
                 None => sought.push((Key::of(&id.0), index)),
             }
         }
-        sought.sort_unstable();
+        freshet_governor::sort(&mut sought);
         let keys: Vec<_> = sought.iter().map(|(key, _)| *key).collect();
         let mut round = Round::default();
         let mut found = Vec::new();

@@ -121,7 +121,7 @@ fn visit_row(
         return cell.scalar()?.key(expected).map(visit);
     }
     let mut keys: Vec<_> = cell.elements().map(|it| it?.key(expected)).collect::<Result<_, _>>()?;
-    keys.sort_unstable();
+    freshet_governor::sort(&mut keys);
     keys.dedup();
     keys.into_iter().for_each(&mut visit);
     Ok(())
