@@ -13,6 +13,8 @@ pub(crate) const CONCURRENT_SWEEPS: usize = 8;
 
 /// One place in this many is kept free.
 const FREE_PLACE_ONE_IN: usize = 8;
+/// For sweeps, and one more.
+const MIN_FREE_PLACES: usize = CONCURRENT_SWEEPS + 1;
 /// How often the first in a queue looks for a place.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -31,7 +33,8 @@ pub(crate) struct Places {
 
 impl Places {
     pub fn within(limit: usize) -> Self {
-        let free = limit / FREE_PLACE_ONE_IN;
+        let least_free = if limit >= 2 * MIN_FREE_PLACES { MIN_FREE_PLACES } else { 0 };
+        let free = (limit / FREE_PLACE_ONE_IN).max(least_free);
         let for_clients = limit - free;
         let with_sweeps = for_clients + (free / 2).max(CONCURRENT_SWEEPS);
         let for_folds = ((with_sweeps - for_clients) / 2).min(limit.div_ceil(4));
@@ -58,5 +61,15 @@ impl Queue {
 
     pub fn is_empty(&self) -> bool {
         self.turn.try_lock().is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_limit_that_leaves_clients_half_is_passed() {
+        (18..200).for_each(|limit| assert_eq!(Places::within(limit).all, limit));
     }
 }
