@@ -1,7 +1,7 @@
 # Every brief namespace left an object under `digests/` for a day
 
 - **Status:** fixed
-- **Harm:** other
+- **Harm:** broken promise
 - **Found by:** [the soak](../soak.md)
 - **Test:** `brief_namespaces_share_one_object_in_which_each_finds_just_its_own_changes` in `testing/simulation/tests/scenarios/digests.rs`
 

@@ -461,6 +461,19 @@ async fn only_an_admin_sets_a_retention_or_frees_a_copy_of_a_hold_and_no_key_cop
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug limits_overshot")]
+async fn writes_that_race_create_no_more_namespaces_than_their_key_may_have() {
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access write --prefix acme- --max-namespaces 3").await;
+    let (client, row) = (tenants.client(0, &key), json!({"upsert_rows": [{"id": 1}]}));
+    let write =
+        async |number| settled(async || client.write(&format!("acme-{number}"), &row).await).await;
+    write(0).await.ok().unwrap();
+    let replies = futures::future::join_all((1..40).map(write)).await;
+    assert!(replies.iter().filter(|it| it.status == 200).count() < 3, "known bug limits_overshot");
+}
+
+#[tokio::test]
 async fn a_key_that_reaches_a_limit_is_told_which_and_can_still_clean_up() {
     let tenants = Tenants::start().await;
     let assert_refused = |reply: Reply, status: u16, limit: &str| {
