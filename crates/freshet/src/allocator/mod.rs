@@ -20,7 +20,7 @@ const ROOMY_CACHE_BYTES: u64 = 2 << 30;
 /// Ingestion frees and takes tens of megabytes a second. The system must zero what it has been given
 /// back, and the thread that next touches a huge page waits for that, even if it is running a query.
 const ROOMY_PURGE_DELAY_MS: std::ffi::c_long = 20_000;
-/// A small node's thread looks for pages to give up after so many allocations that needed another page.
+/// A small node's thread looks for pages to give up after so many allocations on the slow path.
 const SMALL_COLLECT_EVERY: std::ffi::c_long = 100;
 
 /// Suits the allocator to a node with this cache, or an indexer with this memory. Whatever the operator has set stays as it is.

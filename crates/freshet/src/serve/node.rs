@@ -137,6 +137,8 @@ const LAST_REPLIES_MARGIN: Duration = Duration::from_secs(10);
 
 /// Serves until SIGTERM or Ctrl-C, then hands every namespace over and leaves.
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
+    // Before any thread starts, since each reads the options once. A smaller cache than usual only leaves more room.
+    allocator::suit(arguments.usual_cache_bytes().max(arguments.cache_memory.unwrap_or(0)));
     let arguments = Arc::new(arguments);
     let task_threads = arguments.member.threads().div_ceil(CORES_FOR_A_TASK_THREAD).max(2);
     arguments.clone().member.run(task_threads, arguments.drain_limit, async move |stop| {
@@ -151,18 +153,14 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
 
 impl NodeArguments {
     async fn start(&self) -> Result<(Server, Node, Cache)> {
-        let memory_bytes = self.memory.unwrap_or_else(process::memory_bytes);
+        let memory_bytes = self.memory_bytes();
         check_size(memory_bytes)?;
         self.audit.prepare()?;
         let threads = NetworkThreads::start(self.network_threads())?;
         let Member { host, bucket, server, threads, keys, config } =
             self.member.prepare(Role::Node, self.weight, memory_bytes, threads).await?;
-        let nodes = self.nodes_on_machine.map_or(1, u64::from);
-        let usual_cache_bytes = default_cache_bytes(memory_bytes) / nodes;
-        let cache_bytes = self.cache_memory.unwrap_or(usual_cache_bytes);
+        let cache_bytes = self.cache_memory.unwrap_or(self.usual_cache_bytes());
         let budget = Budget::new(memory_bytes, cache_bytes, self.backlog_limit);
-        // A smaller cache than usual only leaves the allocator more room.
-        allocator::suit(cache_bytes.max(usual_cache_bytes));
         freshet_server::limit_arriving_messages(budget.request_bytes);
         let cache = Cache::start(host.clone(), bucket.clone(), cache_bytes, self.open_disk()).await;
         // After the cache has set its own limits, which go by its size alone.
@@ -194,6 +192,14 @@ impl NodeArguments {
             budget.watch(host.clone(), node.namespaces().memory().clone(), cache.clone()),
         ));
         Ok((server, node, cache))
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        self.memory.unwrap_or_else(process::memory_bytes)
+    }
+
+    fn usual_cache_bytes(&self) -> u64 {
+        default_cache_bytes(self.memory_bytes()) / self.nodes_on_machine.map_or(1, u64::from)
     }
 
     fn network_threads(&self) -> usize {
