@@ -27,42 +27,49 @@ fn a_router_that_slept_through_a_handover_finds_the_new_owner_without_the_bucket
     );
 }
 
+async fn query_through_restarts(
+    client: &Client,
+    restarts: usize,
+    pause: Duration,
+    complaint: &str,
+) {
+    let (fleet, _) = (&client.fleet, create(client).await);
+    let (stopping, is_over) = (Cell::new(None), Cell::new(false));
+    let read = async {
+        for node in (0..3).cycle().take_while(|_| !is_over.get()) {
+            if stopping.get() != Some(node) && fleet.node(node).is_some() {
+                // A round trip to the bucket takes at least 100 ms.
+                let attempt = client.try_once(node, NAME, READ, ms(90)).await;
+                assert!(matches!(attempt, Attempt::Answered(_)), "{complaint} through {node}");
+            }
+            sleep(ms(3)).await;
+        }
+    };
+    let write = async {
+        while !is_over.get() {
+            client.perform(NAME, upsert(client, [1], 0)).await;
+            sleep(ms(100)).await;
+        }
+    };
+    let roll = async {
+        sleep(ms(5_000)).await;
+        for node in (0..3).cycle().take(restarts) {
+            stopping.set(Some(node));
+            fleet.stop(node).await;
+            stopping.set(None);
+            fleet.start(node);
+            sleep(pause).await;
+        }
+        is_over.set(true);
+    };
+    tokio::join!(biased; roll, read, write);
+}
+
 #[test]
 fn no_query_waits_for_the_bucket_while_every_node_restarts_in_turn() {
     tell(
         |plan| plan.settings.steady_requests_per_second = 1.0,
-        async |client| {
-            let (fleet, _) = (&client.fleet, create(client).await);
-            let (stopping, is_over) = (Cell::new(None), Cell::new(false));
-            let read = async {
-                for node in (0..3).cycle().take_while(|_| !is_over.get()) {
-                    if stopping.get() != Some(node) && fleet.node(node).is_some() {
-                        // A round trip to the bucket takes at least 100 ms.
-                        let attempt = client.try_once(node, NAME, READ, ms(90)).await;
-                        assert!(matches!(attempt, Attempt::Answered(_)), "through {node}");
-                    }
-                    sleep(ms(3)).await;
-                }
-            };
-            let write = async {
-                while !is_over.get() {
-                    client.perform(NAME, upsert(client, [1], 0)).await;
-                    sleep(ms(100)).await;
-                }
-            };
-            let roll = async {
-                sleep(ms(5_000)).await;
-                for node in 0..3 {
-                    stopping.set(Some(node));
-                    fleet.stop(node).await;
-                    stopping.set(None);
-                    fleet.start(node);
-                    sleep(ms(5_000)).await;
-                }
-                is_over.set(true);
-            };
-            tokio::join!(biased; roll, read, write);
-        },
+        async |client| query_through_restarts(client, 3, ms(5_000), "no quick answer").await,
     );
 }
 
