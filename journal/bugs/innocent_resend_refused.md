@@ -68,3 +68,5 @@ One call of it was given up after two deaths, in both runs. Two calls at once co
 
 Someone else staged a client that ignores `x-should-retry: false` and never stops resending a deadly copy. After the first two nodes, it killed one more every 11 s. By reading, it did so before it was held too. The official SDKs stop.
 Four real nodes, two of them of `f357e41`, were each restarted in the other's version under 3,242 resends. None failed, nobody was evicted, and each stop took about 2 s.
+
+At `c9951314`, `starved` 530004 gave up two or three calls in each of two runs. All nodes had been killed, and one was then paused for 35 s. To count neither would let a deadly request kill a third machine, so nothing was changed.

@@ -1,0 +1,20 @@
+# With sponsors, a query now and then takes over 90 ms in a rolling restart
+
+- **Status:** open
+- **Harm:** broken promise
+- **Found by:** a scenario under `FRESHET_SPONSORS=3`
+- **Test:** `no_query_waits_for_the_bucket_while_sponsors_restart_in_quick_succession` in `testing/simulation/tests/scenarios/moves.rs`
+- **Left:** All of it.
+
+## How it showed
+
+With 5 s between restarts, one seed of 40 had such a query. With 1 s, one of 8 had, and none of 8 under a lease.
+
+## Cause
+
+A guess: the node has just two sponsors when one of them stops, since it waits 4 s before it takes a restarted process as its
+third. It then reads the roster.
+
+## Fix
+
+To take a third at once, in `Wishes::sponsors`, let the first seed pass. But that shifts the schedule too, and no other test was run.
