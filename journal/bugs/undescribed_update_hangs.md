@@ -2,6 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
+- **Found by:** a developer, on a cluster of two builds (`0cfbde01`)
 - **Test:** `lifting_the_hold_of_a_damaged_namespace_is_answered_at_once_and_says_that_it_worked` in `testing/simulation/tests/scenarios/damage/deleting.rs`
 
 ## How it showed

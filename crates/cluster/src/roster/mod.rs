@@ -34,7 +34,7 @@ pub const FORMAT_5: Feature = Feature {
 /// The same for a build whose newest feature is [`FORMAT_5`].
 pub const FORMAT_6: Feature = Feature {
     name: "format-6",
-    summary: "Allows commits in one round trip, and the newer forms of heads and messages.",
+    summary: "Allows two copies of each log entry, and the newer forms of heads and messages.",
 };
 
 /// The same for a build whose newest feature is [`FORMAT_6`].
@@ -100,9 +100,12 @@ pub struct Member {
     /// It was started with no weight, so its lack of one does not mean that it is stopping or sick.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_router: bool,
-    /// Its process has been evicted before, and so may well be again.
+    /// Its process has rejoined though some member did not answer it, or keeps being evicted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_rejoined: bool,
+    /// The token that names its pulse, if that is not its incarnation's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_token: Option<u64>,
     /// The group of machines that may fail together with it, if the operator named one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
@@ -403,6 +406,7 @@ pub(crate) mod tests {
             weight: 1,
             is_router: false,
             has_rejoined: false,
+            first_token: None,
             zone: None,
             machine: None,
             place: None,

@@ -130,6 +130,43 @@ async fn a_purge_is_never_said_to_be_done_once_the_bucket_keeps_versions() {
     }
 }
 
+/// Gives a cluster that was written while its bucket kept versions, and has been restarted since that ended.
+async fn once_versioned(server: &Server, asks_meanwhile: bool) -> Cluster {
+    let cluster = Cluster::start_on(
+        Some(server.at("s3://freshet/once")),
+        1,
+        &["--grace=500", "--purge-within=40s"],
+    )
+    .await;
+    server.set_faults(Faults { quirks: vec![Quirk::ClaimsVersions], ..Faults::default() });
+    Table::new("cases", 4).upsert(&cluster.client(0), 0..10, 1).await;
+    if asks_meanwhile {
+        crate::tool::tool(&cluster, "erase --prefix cases").await.failed("old versions");
+    }
+    cluster.node(0).kill().await;
+    server.set_faults(Faults::default());
+    cluster.node(0).start().await.unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_restart_lets_an_erasure_be_certified_once_old_versions_have_been_seen() {
+    let server = Server::start().await;
+    let cluster = once_versioned(&server, true).await;
+    crate::tool::tool(&cluster, "erase --prefix cases").await.failed("old versions");
+    store(&server.at("s3://freshet/once")).delete(&["kept-versions".into()]).await.unwrap();
+    crate::tool::tool(&cluster, "erase --prefix cases").await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known bug purge_is_blind")]
+async fn no_erasure_is_certified_beside_versions_that_no_purge_has_met() {
+    let server = Server::start().await;
+    let ran =
+        crate::tool::tool(&once_versioned(&server, false).await, "erase --prefix cases").await;
+    assert!(!ran.stdout.contains("erased cases"), "known bug purge_is_blind");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_doctor_reports_old_versions() {
     let server = Server::start().await;

@@ -25,9 +25,9 @@ use freshet_storage::age::Age;
 use freshet_storage::receipts::encrypted_answers::{alias, decrypt};
 use freshet_storage::receipts::{Effect, KeptAnswer, Kind, Receipt, Refusal, RequestHash};
 
-use super::descriptions;
 use super::identity::{Identity, KeyOrigin, Reach};
 use super::table::ReceiptTable;
+use super::{descriptions, unserved};
 
 /// An anonymous request has no count, so its receipts have 0 in that place. They have this if
 /// a duplicate could already undo something.
@@ -75,7 +75,7 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
                 verdict => verdict,
             }
         }
-        Identity::Numbered { request, retry_count, may_be_copied } => {
+        Identity::Numbered { request, retry_count, may_be_copied, .. } => {
             match judge_count(table.numbered(request, now), retry_count, may_be_copied)? {
                 Verdict::Ambiguous(_) if table.last_changes.is_repeatable(request) => {
                     Verdict::Apply
@@ -84,8 +84,11 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
             }
         }
     };
-    let is_unknown = verdict == Verdict::Apply && table.has_gap(now);
+    let has_gap = table.has_gap(now) || table.has_expired_gap(now) && identity.may_be_old();
+    let is_unknown = verdict == Verdict::Apply && has_gap;
     let verdict = if is_unknown { judge_in_gap(identity) } else { verdict };
+    let may_undo = verdict == Verdict::Apply && unserved::may_undo(table, identity, now)?;
+    let verdict = if may_undo { Verdict::Repeated } else { verdict };
     table.check_room(identity).map(|()| verdict)
 }
 
@@ -109,7 +112,7 @@ fn judge_anonymous(table: &ReceiptTable, request: RequestHash, reach: Reach, now
         return Verdict::Apply;
     };
     let changes = &table.last_changes;
-    let has_changed = changes.any_since(reach, latest) || changes.unknown_until >= Some(latest);
+    let has_changed = changes.may_be_any_since(reach, latest);
     let may_undo = answers().any(|(fate, _)| fate == OUTDATED)
         || has_changed && !changes.is_repeatable(request);
     if may_undo { Verdict::Repeated } else { Verdict::Apply }
@@ -194,14 +197,15 @@ pub(crate) fn check_writes<'a>(
     table: &ReceiptTable,
     identity: Identity,
     verdict: &Verdict,
-    ids: impl Iterator<Item = &'a Id>,
+    ids: impl Iterator<Item = &'a Id> + Clone,
 ) -> Result<(), Error> {
     match (verdict, identity) {
         (Verdict::Repeated, Identity::Anonymous { request, .. })
-            if table.last_changes.refusals.may_write(request, ids) =>
+            if table.last_changes.refusals.may_write(request, ids.clone()) =>
         {
             Ok(())
         }
+        (Verdict::Repeated, _) if unserved::may_write(table, identity, ids) => Ok(()),
         _ => verdict.check_applies(),
     }
 }
@@ -224,7 +228,12 @@ pub(crate) fn filed_as(
     // The answer may have been drawn from the state before a change that its receipt would follow.
     let is_outdated = table.last_changes.any_since(reach, arrived)
         || *verdict == Verdict::Repeated && answer.is_err();
-    let outdated = Identity::Numbered { request, retry_count: OUTDATED, may_be_copied: false };
+    let outdated = Identity::Numbered {
+        request,
+        retry_count: OUTDATED,
+        may_be_copied: false,
+        can_defer: false,
+    };
     if is_outdated { outdated } else { identity }
 }
 
@@ -294,7 +303,12 @@ mod tests {
     }
 
     fn numbered(retry_count: u8) -> Identity {
-        Identity::Numbered { request: RequestHash(1), retry_count, may_be_copied: false }
+        Identity::Numbered {
+            request: RequestHash(1),
+            retry_count,
+            may_be_copied: false,
+            can_defer: false,
+        }
     }
 
     fn keyed(request: u128) -> Identity {

@@ -266,3 +266,29 @@ fn a_node_with_few_places_sweeps_eight_namespaces_at_a_time() {
         assert_eq!(holders(client, SECRET), [""; 0]);
     });
 }
+
+#[test]
+fn a_deleted_id_leaves_a_copy_by_the_shorter_deadline_of_its_source() {
+    const HOUR: Duration = ms(3_600_000);
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.settings.purge_within, plan.indexer_memory_bytes) = (24 * HOUR, 1 << 20);
+        let client = &Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        put(client, CASES, ids(0..2_000).chain([SECRET.into()]), 1_000).await;
+        client.await_index(CASES).await;
+        put(client, CASES, ids(2_000..4_000), 1_000).await;
+        client.await_index(CASES).await;
+        let path = format!("/v1/namespaces/{CASES}/purge");
+        client.manage("PATCH", path, json!({"within_seconds": 3600})).await;
+        write(client, CASES, json!({"deletes": [SECRET]})).await;
+        let deadline = world.now() + HOUR + ms(60_000);
+        client.await_index(CASES).await;
+        write(client, "copy", json!({"copy_from_namespace": CASES})).await;
+        // While any other row is hidden, a tombstone goes only by its date.
+        write(client, "copy", json!({"deletes": ["row-3000"]})).await;
+        sleep(deadline - world.now()).await;
+        assert_eq!(holders(client, SECRET), [""; 0]);
+    });
+    told.unwrap();
+}

@@ -35,6 +35,7 @@ fn tail(mebibytes: &[u64]) -> VecDeque<TailEntry> {
         may_add_vector: false,
         vectors: None,
         committed_at: at(0),
+        written_at: 0,
         receipts: [].into(),
     };
     mebibytes.iter().enumerate().map(entry).collect()
