@@ -106,7 +106,8 @@ impl Traces {
     pub fn encode(self, id: ObjectId) -> Option<(DigestInfo, Vec<u8>)> {
         let Self(mut traces) = self;
         let until = traces.iter().map(|trace| trace.until()).max()?;
-        let info = DigestInfo { id, until, traces: traces.len() as u32, block_traces: 0 };
+        let info =
+            DigestInfo { id, until, traces: traces.len() as u32, block_traces: 0, bundle: None };
         traces.sort_unstable_by_key(|trace| info.block_of(trace.hash));
         let start = |block| traces.partition_point(|trace| info.block_of(trace.hash) < block);
         let blocks = (0..info.blocks()).map(|block| &traces[start(block)..start(block + 1)]);
@@ -124,7 +125,8 @@ impl Traces {
 impl DigestInfo {
     /// Where it is in the bucket.
     pub fn key(&self) -> String {
-        paths::digest(self.until, self.id)
+        let (until, id) = self.bundle.map_or((self.until, self.id), |it| (it.until, it.id));
+        paths::digest(until, id)
     }
 
     fn blocks(&self) -> u64 {
@@ -168,7 +170,8 @@ impl DigestInfo {
         count: u64,
     ) -> Result<Vec<(BlockKey, Block)>, Error> {
         let (key, length) = (self.key(), count * self.block_bytes());
-        let bytes = bucket.get_range(&key, first.offset..first.offset + length).await;
+        let start = self.bundle.map_or(0, |it| it.offset) + first.offset;
+        let bytes = bucket.get_range(&key, start..start + length).await;
         let bytes = bytes.map_err(unreachable)?.ok_or_else(|| missing(&key))?;
         if bytes.len() as u64 != length {
             return Err(damaged(&key, "it is cut short"));
