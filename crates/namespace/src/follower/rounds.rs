@@ -3,7 +3,7 @@
 //! A query that joined a round already under way could miss a write that was acknowledged between
 //! the round's start and its own. So a query always joins the next round.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -106,17 +106,20 @@ impl<T: Clone, B: Default> Rounds<T, B> {
     ) {
         let (host, work) = (&self.host, &work);
         let (mut running, mut next_start) = (FuturesUnordered::new(), host.now());
+        // It outlasts the end of an earlier round, and so keeps its place in the budget's queue.
+        let mut next = pin!(self.await_next(next_start, budget));
         loop {
-            let next = self.await_next(next_start, budget);
             tokio::select! {
                 biased;
                 Some(has_succeeded) = running.next() => {
-                    if has_succeeded && running.is_empty() {
+                    if has_succeeded && running.is_empty() && host.now() < next_start {
                         next_start = host.now();
+                        next.set(self.await_next(next_start, budget));
                     }
                 }
-                () = next, if running.len() < pace.max_in_flight => {
+                () = &mut next, if running.len() < pace.max_in_flight => {
                     next_start = host.now() + pace.spacing + pace.back_off * running.len() as u32;
+                    next.set(self.await_next(next_start, budget));
                     let (sender, batch) = self.begin();
                     running.push(async move { self.finish(sender, work(batch).await) });
                 }
