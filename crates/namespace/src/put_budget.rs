@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 const PUTS_PER_ENTRY: u32 = 2;
 /// A node may run this far ahead of its budget. Intervals then grow, and are longest after the ramp.
 const NODE_BURST: Duration = Duration::from_secs(1);
-const RAMP: Duration = Duration::from_secs(4);
+const RAMP: Duration = Duration::from_secs(3);
 
 /// The longest mean time from one entry to the next. It keeps the median write under three round trips.
 const MAX_INTERVAL: Duration = Duration::from_millis(500);
@@ -143,7 +143,8 @@ mod tests {
     #[test]
     fn few_namespaces_are_not_held_back_more_share_the_budget_and_many_get_the_longest_interval() {
         let puts = [1, 2, 5, 20, 90].map(|count| steady_puts(&PutBudget::new(100), count));
-        assert!(matches!(puts, [40, 80, 95..=105, 95..=105, 320..=360]), "{puts:?}");
+        let expected = [40, 80, 100, 100, 360];
+        assert!(puts.iter().zip(expected).all(|(it, its)| it.abs_diff(its) <= 3), "{puts:?}");
     }
 
     #[test]
