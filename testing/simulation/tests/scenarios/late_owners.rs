@@ -81,8 +81,7 @@ fn the_followers_of_a_silent_owner_share_one_budget_of_probes_and_all_answer() {
         let longest = pair.query_for(4, 0).await;
         let per_second = pair.log_reads() as f64 / (fleet.world.now() - began).as_secs_f64();
         println!("{per_second:.0} reads a second, and queries took up to {longest:?}");
-        let limit = ms(1_500) + second_trip_of_a_probe(fleet);
-        assert!(per_second < 1_200.0 && longest < limit, "{per_second}, {longest:?}");
+        assert!(per_second < 1_200.0 && longest < ms(1_500), "{per_second}, {longest:?}");
     });
 }
 

@@ -43,8 +43,9 @@ fn busy_namespaces_share_a_budget_of_puts_which_delays_no_client_that_is_alone()
                 puts.count() as f64 / (world.now() - began).as_secs_f64()
             };
             let (_, puts_per_second) = futures::join!(join_all(busy), alone);
-            // The rate is still falling to the budget of 50. With an entry for each batch it would be 480.
-            assert!((40.0..75.0).contains(&puts_per_second), "{puts_per_second}");
+            // With an entry for each batch there would be 480.
+            println!("{puts_per_second:.1} PUTs a second");
+            assert!((40.0..60.0).contains(&puts_per_second), "{puts_per_second}");
         },
     );
 }
