@@ -253,7 +253,7 @@ impl Client {
         answer: Option<Answer>,
     ) {
         let ended = answer.map(|answer| (self.moment(), answer));
-        self.push(namespace, Event { operation, began, ended, numbered: None });
+        self.push(namespace, Event::new(operation, began, ended));
     }
 
     pub(crate) fn record_early_sight(&self, sight: EarlySight) {

@@ -21,6 +21,8 @@ pub(crate) struct Event {
     pub(crate) began: Moment,
     pub(crate) ended: Option<(Moment, Answer)>,
     pub(crate) numbered: Option<Numbered>,
+    /// If given, this read precedes every change that was sent later, however late it ends.
+    pub(crate) horizon: Option<Moment>,
 }
 
 /// Marks an event as one attempt at a request that is resent as the SDKs do, with no key.
@@ -31,6 +33,14 @@ pub(crate) struct Numbered {
 }
 
 impl Event {
+    pub(crate) fn new(
+        operation: Operation,
+        began: Moment,
+        ended: Option<(Moment, Answer)>,
+    ) -> Self {
+        Self { operation, began, ended, numbered: None, horizon: None }
+    }
+
     /// Whether this is a later attempt at the same request as `other`.
     pub(crate) fn is_resend_of(&self, other: &Self) -> bool {
         self.numbered.zip(other.numbered).is_some_and(|(this, other)| {
@@ -48,13 +58,16 @@ pub(crate) struct EarlySight {
 }
 
 impl EarlySight {
-    /// As a read that lasts until the last of those writes, among `events`, has been answered.
+    /// As a read that lasts until the last of those writes, among `events`, has been answered, and shows no later one.
     pub(crate) fn as_read(&self, events: &[Event]) -> Event {
         let never = Moment { time: Duration::MAX, sequence: u64::MAX };
         let sent = events.iter().filter(|it| !it.operation.is_read() && it.began < self.ended);
         let ends = sent.map(|it| it.ended.as_ref().map_or(never, |(end, _)| *end));
         let ended = Some((ends.fold(self.ended, Moment::max), self.rows.clone()));
-        Event { operation: Operation::Read(Query::All), began: self.began, ended, numbered: None }
+        Event {
+            horizon: Some(self.ended),
+            ..Event::new(Operation::Read(Query::All), self.began, ended)
+        }
     }
 }
 

@@ -156,13 +156,21 @@ impl Possibility {
         let is_first = move |&&index: &&usize| {
             let (event, mut earlier) = (&events[index], self.optional.range(..index));
             !earlier.any(|&other| match (event.numbered, events[other].numbered) {
-                (None, None) => events[other].operation == event.operation,
+                (None, None) => {
+                    events[other].operation == event.operation
+                        && !self.is_beyond_a_horizon(events, other)
+                }
                 // Attempts at different requests are not alike: different resends rule them out.
                 _ => event.is_resend_of(&events[other]),
             })
         };
         let owed = self.owed.iter().filter(move |&&index| !events[index].operation.is_read());
         owed.chain(self.optional.iter().filter(is_first)).copied()
+    }
+
+    /// Whether a read that is still owed must precede write `index`.
+    fn is_beyond_a_horizon(&self, events: &[Event], index: usize) -> bool {
+        self.owed.iter().filter_map(|&read| events[read].horizon).any(|it| it < events[index].began)
     }
 
     /// The possibility in which write `index` takes effect next, if its answer allows that.
@@ -174,7 +182,7 @@ impl Possibility {
             _ => {}
         }
         let is_foretold = self.is_foretold && state.is_some() == self.state.is_some();
-        if is_foretold && state != self.state {
+        if (is_foretold || self.is_beyond_a_horizon(events, index)) && state != self.state {
             return None;
         }
         let mut next = Self { state, deleted, is_foretold, ..self.clone() };

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use super::*;
-use crate::history::Numbered;
+use crate::history::{EarlySight, Numbered};
 use crate::reference::Answer;
 use crate::reference::{Batch, Query, Row};
 use crate::world::Dice;
@@ -57,12 +57,7 @@ fn random_history(dice: &Dice) -> Vec<Event> {
         let began = (1 + stamp + dice.within(0..=4)) * 100 + stamp;
         let ended = moment(began + dice.within(0..=3) * 100 + 50);
         let is_known = operation.is_read() || dice.chance(0.7);
-        Event {
-            operation,
-            began: moment(began),
-            ended: is_known.then_some((ended, answer)),
-            numbered: None,
-        }
+        Event::new(operation, moment(began), is_known.then_some((ended, answer)))
     };
     (0..8).map(event).collect()
 }
@@ -118,11 +113,11 @@ fn moment(sequence: u64) -> Moment {
 }
 
 fn event(operation: Operation, began: u64, ended: u64, answer: Answer) -> Event {
-    Event { operation, began: moment(began), ended: Some((moment(ended), answer)), numbered: None }
+    Event::new(operation, moment(began), Some((moment(ended), answer)))
 }
 
 fn unknown(operation: Operation, began: u64) -> Event {
-    Event { operation, began: moment(began), ended: None, numbered: None }
+    Event::new(operation, moment(began), None)
 }
 
 fn create(began: u64) -> Event {
@@ -241,4 +236,21 @@ fn compare_verdicts(draw_history: fn(&Dice) -> Vec<Event>) {
         verdicts[usize::from(expected)] += 1;
     }
     assert!(verdicts.iter().all(|&count| count > 500), "{verdicts:?}");
+}
+
+#[test]
+fn a_write_of_unknown_outcome_lets_no_backup_show_a_deletion_that_was_sent_after_it() {
+    let with_deletion = |deletion| {
+        let mut events = vec![create(10), unknown(Operation::SetReadOnly(true), 20), deletion];
+        let (began, ended) = (moment(30), moment(40));
+        let sight = EarlySight { namespace: String::new(), began, ended, rows: Answer::Absent };
+        events.push(sight.as_read(&events));
+        events.push(event(Operation::Exists, 42, 43, Answer::Yes));
+        check(&events)
+    };
+    for (sent, may_show) in [(35, true), (50, false)] {
+        let answered = event(Operation::Delete, sent, 60, Answer::Yes);
+        assert_eq!(with_deletion(answered).is_ok(), may_show);
+        assert_eq!(with_deletion(unknown(Operation::Delete, sent)).is_ok(), may_show);
+    }
 }

@@ -64,7 +64,7 @@ impl Client {
         let record = |began, retry_count, answer: Option<Answer>| {
             let ended = answer.map(|answer| (self.moment(), answer));
             let numbered = Some(Numbered { request, retry_count });
-            self.push(namespace, Event { operation: operation.clone(), began, ended, numbered });
+            self.push(namespace, Event { numbered, ..Event::new(operation.clone(), began, ended) });
         };
         let sdk = self.fleet.world.dice.pick(&[Sdk::Counting, Sdk::Fetching]);
         let mut retried = self.retry(sdk, &Call::of(namespace, &operation)).await;
