@@ -285,7 +285,7 @@ fn choose_split_merge(
     writes: Writes,
     limit_bytes: u64,
 ) -> Option<Range<usize>> {
-    let is_quiet = writes == Writes::Stopped;
+    let (is_quiet, is_surging) = (writes == Writes::Stopped, writes == Writes::Surging);
     // Once writes have stopped nothing piles up, so it can wait. Started now, it would hold a place
     // that a purge may need, and its output would soon be merged again with that of the others.
     if is_quiet && segments.iter().any(|shape| shape.merging) {
@@ -303,12 +303,13 @@ fn choose_split_merge(
     let (first_bytes, newer_bytes) =
         (total(first, Shape::live_bytes), total(newer, Shape::live_bytes));
     // These merges are the dearest, so they wait until they triple a family, unless it would then
-    // be too large or writes have stopped.
+    // be too large or writes have stopped. In a surge, even such a family must triple.
+    let is_large = |count: usize| 4 * count > 3 * MAX_FAMILY_SEGMENTS;
     let is_outgrown = match shares(&segments[run.clone()]) {
         1 => return None,
         ..=MAX_EAGER_SHARES if is_quiet => first_bytes <= 4 * newer_bytes,
-        count if is_quiet || 4 * count > 3 * MAX_FAMILY_SEGMENTS => first_bytes <= newer_bytes,
-        _ if writes == Writes::Surging => (SURGE_GROWTH - 1) * first_bytes <= newer_bytes,
+        count if is_quiet || is_large(count) && !is_surging => first_bytes <= newer_bytes,
+        count if is_surging && !is_large(count) => (SURGE_GROWTH - 1) * first_bytes <= newer_bytes,
         _ => 2 * first_bytes <= newer_bytes,
     };
     let has_shrunk = SHRUNKEN_FAMILY_DIVISOR * shares(first) <= first.len();
