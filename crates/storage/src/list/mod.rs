@@ -136,7 +136,9 @@ async fn add_existing(
         let is_listed = is_listed && (is_noted || !is_foreign(bucket, &name).await?);
         Ok::<_, Error>(is_listed.then_some(name))
     };
-    let at_once = room.clamp(CONCURRENT_READS, MAX_CONCURRENT_READS);
+    // Those that look deleted will hardly fill the page, so none of their reads is in vain.
+    let deleted = candidates.iter().filter(|it| it.head_says == Some(false)).count();
+    let at_once = (room + deleted).clamp(CONCURRENT_READS, MAX_CONCURRENT_READS);
     let mut judged = stream::iter(candidates).map(judge).buffered(at_once);
     while names.len() < limit
         && let Some(name) = judged.try_next().await?
