@@ -63,7 +63,7 @@ async fn names_that_an_earlier_build_deleted_are_passed_over_without_a_write() {
 
 #[tokio::test(start_paused = true)]
 async fn a_listing_passes_fewer_names_if_an_earlier_build_deleted_them() {
-    for (deleted, found) in [(15_000, Ok(1)), (17_000, Err(too_slow()))] {
+    for (deleted, found) in [(15_000, Ok(1)), (17_000, Ok(1)), (40_000, Err(too_slow()))] {
         let (store, bucket) = with_names_that_an_earlier_build_deleted(deleted).await;
         let (listed, took) = store.timed(list(&store.host, &bucket, &[""], None, 10)).await;
         assert_eq!(listed.map(|page| page.names.len()), found, "{deleted} in {took:?}");
@@ -152,6 +152,8 @@ async fn a_listing_is_held_no_longer_than_any_other_read() {
 #[tokio::test(start_paused = true)]
 async fn a_namespace_is_listed_behind_any_number_that_an_earlier_build_deleted() {
     let (store, bucket) = with_names_that_an_earlier_build_deleted(17_000).await;
+    let listed = list(&store.host, &bucket, &[""], None, 10).await;
+    assert!(listed.is_ok_and(|it| it.names.len() == 1), "before the mending");
     mend_live_keys(&store.host, &bucket).await.unwrap();
     let (listed, took) = store.timed(list(&store.host, &bucket, &[""], None, 10)).await;
     assert!(listed.is_ok_and(|it| it.names.len() == 1) && took <= ms(10_000), "{took:?}");

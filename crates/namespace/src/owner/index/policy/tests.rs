@@ -49,9 +49,7 @@ fn a_surge_rewrites_each_row_about_twice_and_never_stops_folding_for_want_of_a_m
             }
             assert!(may_fold(&segments, limit_bytes));
         }
-        // Small indexers make families, which must be merged before they outgrow the greatest size.
-        let most = if limit_bytes == LIMIT_BYTES { 24_000 } else { 30_000 };
-        assert!(rewritten <= most, "{rewritten} MiB rewritten for 12,000 written");
+        assert!(rewritten <= 24_000, "{rewritten} MiB rewritten for 12,000 written");
     }
 }
 
