@@ -41,6 +41,8 @@ pub(crate) const SINGLE_REQUEST_LIMIT: Duration = Duration::from_secs(5);
 /// Where a path in doubt is tried. No namespace has this name, and nothing is ever stored there.
 const CHECKED_KEY: &str = "namespaces/~check";
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A busy store may need longer for a full batch than any request gets. It is then sent this many at a time.
+const KEYS_PER_SLOW_DELETION: usize = 32;
 /// After so many failed calls a deletion stops. Finding one key in a full batch takes up to twenty.
 const MAX_FAILED_DELETIONS: usize = 32;
 /// One call that counts no bytes against the window.
@@ -426,8 +428,19 @@ impl Bucket {
 
     /// Deletes the keys; absent ones are no error.
     pub async fn delete(&self, keys: &[String]) -> Result<(), Unreachable> {
-        for keys in keys.chunks(self.store.keys_per_deletion()) {
-            self.call(&self.kinds.delete, &Progress::default(), || self.store.delete(keys)).await?;
+        let (mut keys, mut size) = (keys, self.store.keys_per_deletion());
+        while !keys.is_empty() {
+            let (batch, rest) = keys.split_at(size.min(keys.len()));
+            match self
+                .call(&self.kinds.delete, &Progress::default(), || self.store.delete(batch))
+                .await
+            {
+                Ok(()) => keys = rest,
+                Err(error) if error.reason == NO_REPLY && batch.len() > KEYS_PER_SLOW_DELETION => {
+                    size = KEYS_PER_SLOW_DELETION;
+                }
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }

@@ -51,6 +51,8 @@ pub struct Scripted {
     pub gets: AtomicU64,
     pub puts: AtomicU64,
     pub bytes_read: AtomicU64,
+    /// A deletion takes this many more milliseconds for each key.
+    pub ms_per_deleted_key: AtomicU64,
     rewrite_interval: Duration,
     next_puts: Mutex<VecDeque<Fate>>,
     weather: Mutex<Weather>,
@@ -77,6 +79,7 @@ impl Scripted {
             gets: 0.into(),
             puts: 0.into(),
             bytes_read: 0.into(),
+            ms_per_deleted_key: 0.into(),
             rewrite_interval,
             next_puts: Mutex::default(),
             link: Mutex::default(),
@@ -234,6 +237,10 @@ impl Store for Scripted {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let time = ms(self.ms_per_deleted_key.load(Ordering::SeqCst) * keys.len() as u64);
+        if !time.is_zero() {
+            self.host.sleep(time).await;
+        }
         self.meet(None, self.objects.delete(keys)).await
     }
 

@@ -195,3 +195,15 @@ async fn retries_that_succeed_do_not_use_up_the_budget() {
     let read = async |_| bucket.get_range("key", 0..5).await.unwrap();
     assert!(quantile(&paced(&store, 10_000, ms(1), read).await, 0.99) < ms(1000));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_too_slow_to_delete_a_full_batch_gets_small_ones() {
+    let (store, bucket) = Scripted::new();
+    let keys = Vec::from_iter((0..1100).map(|number| format!("log/{number}")));
+    for key in &keys {
+        store.plant(key, "entry").await;
+    }
+    store.ms_per_deleted_key.store(100, std::sync::atomic::Ordering::SeqCst);
+    bucket.delete(&keys).await.unwrap();
+    assert!(store.objects.contents().is_empty());
+}
