@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_cluster::{FORMAT_6, Incarnation};
-use freshet_model::{Error, Name, Overview, Size};
+use freshet_model::{Error, Name, Overview};
 use freshet_storage::errors::missing;
 use freshet_storage::head::SavedHead;
 use freshet_storage::paths;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::peer::{self, Message, Reply};
+use crate::peer::{self, Message, Reply, Usage};
 use crate::registry::Registry;
 
 /// A page of heads usually takes half a second.
@@ -47,12 +47,24 @@ pub(crate) async fn gather(
         let names = places.iter().map(|place| names[*place].clone()).collect();
         places.into_iter().zip(ask_owner(registry, owner, names).await)
     };
+    let mut released = Vec::new();
     for (place, found) in join_all(places.into_iter().map(ask)).await.into_iter().flatten() {
-        if let (Ok(overview), Some((size, updated_at))) = (&mut overviews[place], found) {
-            (overview.rows, overview.logical_bytes) = (size.rows, size.logical_bytes);
-            overview.stored_bytes += size.unindexed_bytes;
-            overview.updated_at = Some(updated_at);
+        match (&mut overviews[place], found) {
+            (Ok(overview), Some((Usage { size, indexed_bytes }, updated_at))) => {
+                (overview.rows, overview.logical_bytes) = (size.rows, size.logical_bytes);
+                // Rows that were folded since the head was read are neither in that nor in the tail.
+                overview.stored_bytes =
+                    indexed_bytes.unwrap_or(overview.stored_bytes) + size.unindexed_bytes;
+                overview.updated_at = Some(updated_at);
+            }
+            _ => released.push(place),
         }
+    }
+    // An owner that has let a namespace go meanwhile has left its size in a newer head.
+    let again = stream::iter(released.clone()).map(|place| read(names[place].clone()));
+    let again: Vec<_> = again.buffered(CONCURRENT_READS).try_collect().await?;
+    for (place, (overview, _)) in released.into_iter().zip(again) {
+        overviews[place] = overview;
     }
     Ok(overviews)
 }
@@ -61,7 +73,7 @@ async fn ask_owner(
     registry: &Registry,
     owner: Incarnation,
     names: Vec<Name>,
-) -> Vec<Option<(Size, i64)>> {
+) -> Vec<Option<(Usage, i64)>> {
     let (context, view) = (&registry.context, registry.context.cluster.view());
     if view.me == Some(owner) {
         return sizes_here(registry, &names);
@@ -77,11 +89,12 @@ async fn ask_owner(
 }
 
 /// The size and the last commit stamp of each that is open here. Asking does not count as using it.
-pub(crate) fn sizes_here(registry: &Registry, names: &[Name]) -> Vec<Option<(Size, i64)>> {
+pub(crate) fn sizes_here(registry: &Registry, names: &[Name]) -> Vec<Option<(Usage, i64)>> {
     let size = |name| {
         let live =
             registry.serving(name)?.owner.replica().documents().ok()?.into_live(name).ok()?;
-        Some((live.snapshot.size(), live.updated_at))
+        let indexed_bytes = Some(live.snapshot.segments().map(|(it, _)| it.info().bytes).sum());
+        Some((Usage { size: live.snapshot.size(), indexed_bytes }, live.updated_at))
     };
     names.iter().map(size).collect()
 }

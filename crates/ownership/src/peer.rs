@@ -81,7 +81,7 @@ pub(crate) enum Reply {
     News(News),
     Reports(Reports),
     /// Each comes with the commit stamp of the last change.
-    Sizes(Vec<Option<(Size, i64)>>),
+    Sizes(Vec<Option<(Usage, i64)>>),
     /// The source of a copy cannot be described until it is repaired.
     Damaged(String),
     /// The bytes that the node has for requests.
@@ -94,6 +94,16 @@ pub(crate) enum Reply {
     /// The source of a copy is under a key that the store refuses.
     KeyRefused(String),
     Released(Box<SavedHead>),
+}
+
+/// How much an open namespace holds.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    #[serde(flatten)]
+    pub size: Size,
+    /// Of its segments. An older build does not say.
+    #[serde(default)]
+    pub indexed_bytes: Option<u64>,
 }
 
 /// Everything that a successor needs to load the final state.

@@ -294,6 +294,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// The same, but only those of a namespace's objects.
+    pub fn hold_listings_of(self: &Arc<Self>, sender: usize, name: &str) -> impl Sized + use<> {
+        let (steps, key) = (vec![Step::List], Some(format!("/{name}/")));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
+    }
+
     /// Likewise holds back its reads of segments.
     pub fn hold_downloads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Download];
@@ -333,6 +339,12 @@ impl World {
     /// Lets those swaps land, but keeps it from learning that they have.
     pub fn hide_handovers(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Handover, Step::HeadRead];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::After, fails: false })
+    }
+
+    /// Lets its reads of heads take effect, and holds their replies back.
+    pub fn hold_head_replies(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::HeadRead, Step::HeadMiss];
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::After, fails: false })
     }
 
