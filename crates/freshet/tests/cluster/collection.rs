@@ -131,13 +131,16 @@ async fn a_release_after_one_overwrite_rewrites_nothing_and_a_request_to_purge_d
     let (client, mut table) = (cluster.client(0), Table::new("large", 256));
     let until_released = || {
         until_true("no node holds it", async || {
-            client.get("/admin/status").await.unwrap().ok().unwrap()["namespaces"] == json!([])
+            // A node that is too slow to report lists no namespace either.
+            let status = client.get("/admin/status").await.unwrap().ok().unwrap();
+            status["nodes"][0]["load"]["open_namespaces"] == 0
         })
     };
     let mut batch = table.batch(0..10_000, 1);
     batch["upsert_rows"][7]["secret"] = SECRET.into();
     table.write(&client, &batch).await;
     table.expect(0..10_000, 1);
+    table.until_indexed(&client).await;
     until_released().await;
 
     let uploaded_bytes = async || cluster.stats().await.unwrap().all.total.put_bytes;
