@@ -28,6 +28,7 @@ description = schemathesis.openapi.from_url(f"{URLS[0]}/openapi.json", headers=H
 shard, shards = map(int, os.environ.get("FRESHET_FUZZ_SHARD", "0/1").split("/"))
 description = description.include(name=[it.ok().label for it in description.get_all_operations()][shard::shards])
 existing = Namespace()
+assert "'not':" not in repr(description.raw_schema), "a discarded draw could hide an error about our own `not`"
 unsupported = UnsupportedSchema.from_reason
 
 
