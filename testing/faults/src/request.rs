@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use freshet_steward::{Change, Table};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -39,6 +40,15 @@ pub enum Request {
     Story(Attempt),
     /// Reads a story's row.
     Look,
+    /// A [steward's](freshet_steward) change. It always carries a `key`.
+    Tend {
+        change: Change,
+        key: u64,
+        other: String,
+        customer_key: Option<String>,
+    },
+    /// Reads a steward's rows.
+    Inspect,
 }
 
 /// A write to a ledger.
@@ -160,6 +170,11 @@ impl Request {
                 (method, path, body)
             }
             Self::Look => query(json!({"limit": TOP_K})),
+            Self::Tend { change, other, customer_key, .. } => {
+                let (method, path, body) = change.render(namespace, other, customer_key.as_deref());
+                (method, path, body.map(|it| it.to_string()).unwrap_or_default())
+            }
+            Self::Inspect => query(Table::query()),
             Self::Copy(to) => {
                 write(&format!("/v2/namespaces/{to}"), json!({"copy_from_namespace": namespace}))
             }
@@ -186,7 +201,9 @@ impl Request {
     pub fn idempotency_key(&self) -> Option<u64> {
         match self {
             Self::Write(Batch { keyed: false, .. }) => None,
-            Self::Story(Attempt { header: Header::Key(key), .. }) => Some(*key),
+            Self::Story(Attempt { header: Header::Key(key), .. }) | Self::Tend { key, .. } => {
+                Some(*key)
+            }
             _ => self.identity(),
         }
     }

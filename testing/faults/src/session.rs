@@ -154,7 +154,10 @@ impl Session {
         }
         let (method, path, body) = request.render(namespace);
         let is_change = request.identity().is_some()
-            || matches!(request, Request::Drop | Request::Copy(_) | Request::Story(_));
+            || matches!(
+                request,
+                Request::Drop | Request::Copy(_) | Request::Story(_) | Request::Tend { .. }
+            );
         let (sent, namespace, request) = (self.now(), namespace.to_owned(), request.clone());
         let mut exchange =
             Exchange { sent, returned: sent, node, namespace, request, reply: None, line: 0 };

@@ -9,6 +9,7 @@ mod ledger;
 mod model;
 mod report;
 mod service;
+mod steward;
 mod story;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use rayon::prelude::*;
 use serde::Deserialize;
 
 pub use self::report::Report;
+pub use self::steward::Stewards;
 pub use self::story::rows_seen;
 use crate::record::{Exchange, Record};
 use crate::request::Request;
@@ -63,6 +65,7 @@ fn check_safety(record: &Record) -> Report {
     for exchange in &record.exchanges {
         namespaces.entry(&exchange.namespace).or_default().push(exchange);
     }
+    steward::check(record, &mut namespaces, &mut report);
     let copied = copies::as_reads_of_sources(record, &mut namespaces, &mut report);
     let check_one = |(name, exchanges): (&&str, &Vec<&Exchange>)| {
         let copied = copied.get(name).map_or(&[][..], Vec::as_slice);

@@ -28,8 +28,9 @@ pub const TOKEN_FILTERS: &str = "searches under a token filter checked";
 pub const SECOND_VECTOR_SEARCHES: &str = "searches of a second vector checked";
 pub const SCHEMA_CHANGES: &str = "changes of a text's setting";
 pub const SPLIT_MERGES: &str = "split merges";
+pub const INSPECTIONS: &str = "reads of stewards checked";
 /// A run in which one of these is zero has not tested what it claims to.
-const REQUIRED: [&str; 17] = [
+const REQUIRED: [&str; 18] = [
     ACKNOWLEDGED,
     HELD_BACK,
     HELD_BACK_FROM_MISSING,
@@ -47,6 +48,7 @@ const REQUIRED: [&str; 17] = [
     SECOND_VECTOR_SEARCHES,
     SCHEMA_CHANGES,
     SPLIT_MERGES,
+    INSPECTIONS,
 ];
 
 #[derive(Default)]

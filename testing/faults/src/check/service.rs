@@ -22,6 +22,7 @@ pub fn check_replies(record: &Record, report: &mut Report) {
         let creates = exchange.request.identity().is_some() || exchange.request == Request::List;
         let documented = match reply.status {
             200 => continue,
+            400 => matches!(exchange.request, Request::Tend { .. }),
             404 => !creates,
             429 | 503 => reply.retry_after.as_ref().is_some_and(|wait| wait.parse::<u32>().is_ok()),
             _ => false,

@@ -5,6 +5,7 @@ mod audit;
 mod corpus;
 mod ledger;
 mod replicas;
+mod stewards;
 mod stories;
 
 use std::ops::Range;
@@ -49,6 +50,7 @@ pub async fn offer(session: &Session, faults: impl Future<Output = ()>) {
         copy(clients),
         replicas::run(clients, counters),
         stories::run(clients),
+        stewards::run(clients),
         async {
             faults.await;
             clients.stopping.store(true, Ordering::Relaxed);

@@ -4,6 +4,7 @@
 mod corpus;
 mod ledger;
 mod service;
+mod steward;
 mod story;
 
 use serde_json::value::to_raw_value;

@@ -1,19 +1,16 @@
-//! The *steward*: a client that mixes every kind of change on the same two names, revokes their customer's key, and
-//! has duplicates of its answered calls arrive later.
-//!
-//! Nobody else uses those names, and it makes one call at a time, so it always knows what they must hold. Once a call's
-//! outcome is unknown, it goes on with two new names.
+//! A [steward](freshet_steward) that also restores its names from backups, revokes their customer's key, and has
+//! duplicates of its answered calls arrive later. Once a call's outcome is unknown, it goes on with two new names.
 
+mod backup;
 mod calls;
-mod model;
 
 use std::time::Duration;
 
-use serde_json::json;
+use freshet_steward::{Change, Known, Table};
 use tokio::time::sleep;
 
+use self::backup::Backup;
 use self::calls::{Duplicate, await_ending, insist};
-use self::model::{Change, RETENTION_SECONDS, Table};
 use super::Workload;
 use crate::client::{Client, RESEND_LIMIT};
 use crate::wire::Call;
@@ -22,19 +19,11 @@ use crate::world::ms;
 /// A revocation must have taken effect within this time.
 const REVOCATION_LIMIT: Duration = ms(60_000);
 
-#[derive(Default)]
-struct Known {
-    name: String,
-    table: Option<Table>,
-    is_retained: bool,
-    /// What an undeletion may bring back, and until when it must.
-    deleted: Option<Table>,
-    kept_until: Duration,
-}
-
 struct Steward<'a> {
     client: &'a Client,
-    pair: [Known; 2],
+    pair: [(String, Known); 2],
+    /// The latest, and what it must hold.
+    backup: Option<(Backup, Known)>,
     customer_key: Option<String>,
     duplicates: Vec<(Change, Duplicate)>,
     may_lack_receipts: bool,
@@ -45,12 +34,17 @@ impl Workload {
     pub(crate) async fn act_as_steward(&self, end: Duration) {
         let (client, world) = (&self.client, &self.client.fleet.world);
         while world.now() < end {
-            let known =
-                || Known { name: format!("steward-{}", client.unique()), ..Known::default() };
+            let known = || (format!("steward-{}", client.unique()), Known::default());
             let customer_key = world.dice.chance(0.5).then(|| format!("key-{}", client.unique()));
             let (pair, duplicates) = ([known(), known()], Vec::new());
-            let mut steward =
-                Steward { client, pair, customer_key, duplicates, may_lack_receipts: false };
+            let mut steward = Steward {
+                client,
+                pair,
+                backup: None,
+                customer_key,
+                duplicates,
+                may_lack_receipts: false,
+            };
             while world.now() < end && steward.step().await.is_some() {}
         }
     }
@@ -71,51 +65,41 @@ impl Steward<'_> {
             self.revoke_for_a_while(&key).await?;
             return self.check("a revocation").await;
         }
-        let change =
-            Change::draw(dice, self.client.unique(), &self.pair[0].table, &self.pair[1].table);
+        let [(name, known), (_, other)] = &mut self.pair;
+        // The archive's store takes no customer's key.
+        if known.table.is_some() && self.customer_key.is_none() && dice.chance(0.25) {
+            self.backup = Some((Backup::take(self.client, name).await?, known.clone()));
+            return Some(());
+        }
+        if let Some((backup, saved)) = &self.backup
+            && known.table.is_none()
+            && dice.chance(0.4)
+        {
+            backup.restore(self.client, name).await?;
+            known.clone_from(saved);
+            metrics::counter!("restores by the steward").increment(1);
+            return self.check("a restore").await;
+        }
+        let (id, value) = (dice.within(0..=3), self.client.unique());
+        let change = dice.pick(&Change::choices(id, value, &known.table, &other.table));
         self.change(change).await?;
         self.check(&format!("{change:?}")).await
     }
 
     /// Changes the first of the pair.
     async fn change(&mut self, change: Change) -> Option<()> {
-        let (client, [known, other]) = (self.client, &mut self.pair);
-        let (call, sent) = (
-            change.call(&known.name, &other.name, self.customer_key.as_deref()),
-            client.fleet.world.now(),
-        );
+        let (client, [(name, known), (other_name, other)]) = (self.client, &mut self.pair);
+        let (method, path, body) = change.render(name, other_name, self.customer_key.as_deref());
+        let call = Call { method: method.parse().expect("it is a method"), path, body };
+        let sent = client.fleet.world.now();
         let ((mut status, mut reply), duplicates) = calls::make(client, &call).await?;
         if let Some(token) = reply["token"].as_str() {
-            let poll = Call::get(format!("/v1/namespaces/{}/operations/{token}", known.name));
+            let poll = Call::get(format!("/v1/namespaces/{name}/operations/{token}"));
             (status, reply) = await_ending(client, |_| poll.clone().into_request(None)).await?;
         }
         self.duplicates.extend(duplicates.into_iter().map(|it| (change, it)));
-        let after = change.apply([&known.table, &other.table, &known.deleted]);
-        let may_find_nothing = match change {
-            Change::Undelete => client.fleet.world.now() >= known.kept_until,
-            _ => change == Change::Purge && known.table.is_none(),
-        };
-        let is_rightly_refused =
-            matches!(status, 400 | 404) && (after.is_none() || may_find_nothing);
-        let Some(after) = after.filter(|_| status == 200) else {
-            assert!(
-                is_rightly_refused,
-                "`{}` answered {change:?} with {status} {reply}",
-                known.name
-            );
-            return Some(());
-        };
-        let before = std::mem::replace(&mut known.table, after);
-        match change {
-            Change::Retain => known.is_retained = true,
-            Change::Purge => (known.deleted, known.kept_until) = (None, sent),
-            Change::Delete => {
-                let seconds =
-                    if std::mem::take(&mut known.is_retained) { RETENTION_SECONDS } else { 0 };
-                (known.deleted, known.kept_until) = (before, sent + ms(seconds * 1_000));
-            }
-            _ => {}
-        }
+        let is_right = known.follow(change, other, status, [sent, client.fleet.world.now()]);
+        assert!(is_right, "`{name}` answered {change:?} with {status} {reply}");
         metrics::counter!("changes by the steward").increment(1);
         Some(())
     }
@@ -141,10 +125,11 @@ impl Steward<'_> {
         sleep(world.dice.pick(&[ms(0), ms(2_000), ms(15_000), REVOCATION_LIMIT])).await;
         self.deliver_duplicate().await;
         let mut is_known = Some(());
-        if self.pair[0].table.as_ref().is_some_and(|it| !it.is_read_only) && world.dice.chance(0.5)
+        if self.pair[0].1.table.as_ref().is_some_and(|it| !it.is_read_only)
+            && world.dice.chance(0.5)
         {
             self.may_lack_receipts = true;
-            self.pair[0].is_retained = false;
+            self.pair[0].1.forget_retention();
             is_known = self.change(Change::Delete).await;
             self.deliver_duplicate().await;
         }
@@ -154,7 +139,7 @@ impl Steward<'_> {
     }
 
     async fn check(&self, event: &str) -> Option<()> {
-        for Known { name, table, .. } in &self.pair {
+        for (name, Known { table, .. }) in &self.pair {
             assert_eq!(read(self.client, name).await?, *table, "`{name}` is wrong after {event}");
         }
         Some(())
@@ -163,8 +148,7 @@ impl Steward<'_> {
 
 /// `None` if no node answers.
 async fn read(client: &Client, name: &str) -> Option<Option<Table>> {
-    let body = json!({"top_k": 100, "exclude_attributes": ["ballast"]});
-    let query = Call::post(format!("/v2/namespaces/{name}/query"), body);
+    let query = Call::post(format!("/v2/namespaces/{name}/query"), Table::query());
     let ask = |call: Call| insist(client, true, move |_| call.clone().into_request(None));
     let (found, metadata) = tokio::join!(biased; ask(query), ask(Call::metadata(name)));
     let (found, metadata) = match (found?, metadata?) {
@@ -174,10 +158,5 @@ async fn read(client: &Client, name: &str) -> Option<Option<Table>> {
             panic!("`{name}` answered a query and a request for its metadata with {replies:?}")
         }
     };
-    let rows = found["rows"].as_array().expect("a query has rows").iter().map(|row| {
-        let mut row = row.as_object().expect("a row is an object").clone();
-        row.retain(|_, value| !value.is_null());
-        (row["id"].as_u64().expect("ids are numbers"), row)
-    });
-    Some(Some(Table { rows: rows.collect(), is_read_only: metadata["read_only"] == true }))
+    Some(Some(Table::seen(&found, metadata["read_only"] == true)))
 }

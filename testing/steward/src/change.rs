@@ -1,32 +1,53 @@
 //! Every kind of change, as a request and as what it does to a pair of namespaces.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use http::Method;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-use crate::reference::Operation;
-use crate::wire::Call;
-use crate::world::Dice;
-
-pub(super) const RETENTION_SECONDS: u64 = 300;
+pub(crate) const RETENTION: Duration = Duration::from_secs(300);
+/// A number, a vector and an array.
+const ATTRIBUTES: [&str; 3] = ["note", "v", "tags"];
 
 /// What can be seen of a namespace.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct Table {
+pub struct Table {
     /// Without their nulls.
-    pub rows: BTreeMap<u64, Map<String, Value>>,
+    rows: BTreeMap<u64, Map<String, Value>>,
+    /// As a legal hold is.
     pub is_read_only: bool,
 }
 
+impl Table {
+    /// The body of a query for all of it.
+    pub fn query() -> Value {
+        json!({"top_k": 100, "exclude_attributes": ["ballast"]})
+    }
+
+    /// From what that query `found`.
+    pub fn seen(found: &Value, is_read_only: bool) -> Self {
+        let rows = found["rows"].as_array().expect("a query has rows").iter().map(|row| {
+            let mut row = row.as_object().expect("a row is an object").clone();
+            row.retain(|_, value| !value.is_null());
+            (row["id"].as_u64().expect("ids are numbers"), row)
+        });
+        Self { rows: rows.collect(), is_read_only }
+    }
+}
+
 /// The second of each pair of numbers is a value that no other change has.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Change {
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is the call of that name")]
+pub enum Change {
     Upsert(u64, u64),
     SetVector(u64, u64),
     ClearVector(u64),
     Remove(u64),
-    Drop(&'static str),
+    /// Adds the value to an array, and takes out the element that an upsert gave it.
+    EditArray(u64, u64),
+    /// One of the three attributes.
+    Drop(usize),
     SetReadOnly(bool),
     Retain,
     Delete,
@@ -43,9 +64,8 @@ fn vector(value: u64) -> Value {
 }
 
 impl Change {
-    /// One whose outcome is certain, but for an undeletion's.
-    pub fn draw(dice: &Dice, value: u64, table: &Option<Table>, other: &Option<Table>) -> Self {
-        let id = dice.within(0..=3);
+    /// Those to draw from. Their outcomes are certain, but for an undeletion's.
+    pub fn choices(id: u64, value: u64, table: &Option<Table>, other: &Option<Table>) -> Vec<Self> {
         let mut all =
             vec![Self::Upsert(id, value), Self::Delete, Self::Purge, Self::SetReadOnly(false)];
         match table {
@@ -65,20 +85,29 @@ impl Change {
                     Self::SetReadOnly(true),
                     Self::Retain,
                 ]);
-                all.extend(["note", "v"].into_iter().filter(|name| has(*name)).map(Self::Drop));
+                all.extend((0..ATTRIBUTES.len()).filter(|it| has(ATTRIBUTES[*it])).map(Self::Drop));
+                all.extend(has("tags").then_some(Self::EditArray(id, value)));
                 all.extend(
                     [Self::SetVector(id, value), Self::ClearVector(id)].iter().filter(|_| has("v")),
                 );
             }
         }
-        dice.pick(&all)
+        all
     }
 
-    pub fn call(self, name: &str, other: &str, customer_key: Option<&str>) -> Call {
-        let write = |body| Call::post(format!("/v2/namespaces/{name}"), body);
+    /// The method, the path and the body.
+    pub fn render(
+        self,
+        name: &str,
+        other: &str,
+        customer_key: Option<&str>,
+    ) -> (&'static str, String, Option<Value>) {
+        let write = |body| ("POST", format!("/v2/namespaces/{name}"), Some(body));
+        let call =
+            |method, tail, body| (method, format!("/v1/namespaces/{name}/{tail}"), Some(body));
         match self {
             Self::Upsert(id, value) => write(json!({
-                "upsert_rows": [{"id": id, "note": value, "v": vector(value)}],
+                "upsert_rows": [{"id": id, "note": value, "v": vector(value), "tags": [0]}],
                 "schema": {"v": {"type": "[2]f32", "ann": true, "nullable": true}},
                 "distance_metric": "euclidean_squared",
                 "return_affected_ids": value % 2 == 0,
@@ -89,20 +118,24 @@ impl Change {
             }
             Self::ClearVector(id) => write(json!({"patch_rows": [{"id": id, "v": null}]})),
             Self::Remove(id) => write(json!({"deletes": [id]})),
-            Self::Drop(attribute) => write(json!({"schema": {attribute: {"drop": true}}})),
-            Self::SetReadOnly(value) => Call::of(name, &Operation::SetReadOnly(value)),
-            Self::Retain => {
-                let body = Some(json!({"retention_seconds": RETENTION_SECONDS}));
-                Call { method: Method::PATCH, body, ..Call::metadata(name) }
+            Self::EditArray(id, value) => {
+                let tags = json!({"$remove": [0], "$add": [value]});
+                write(json!({"patch_rows": [{"id": id, "tags": tags}]}))
             }
-            Self::Delete => Call::of(name, &Operation::Delete),
-            Self::Undelete => Call::of(name, &Operation::Undelete),
-            Self::Purge => Call::of(name, &Operation::Purge),
+            Self::Drop(index) => write(json!({"schema": {ATTRIBUTES[index]: {"drop": true}}})),
+            Self::SetReadOnly(value) => call("PATCH", "metadata", json!({"read_only": value})),
+            Self::Retain => {
+                call("PATCH", "metadata", json!({"retention_seconds": RETENTION.as_secs()}))
+            }
+            Self::Delete => ("DELETE", format!("/v2/namespaces/{name}"), None),
+            Self::Undelete => call("POST", "undelete", json!({})),
+            Self::Purge => call("POST", "purge", json!({})),
             Self::Copy => write(json!({"copy_from_namespace": other})),
             Self::Hold => write(json!({"branch_from_namespace": other, "read_only": true})),
-            Self::CopyInBackground => Call::post(
+            Self::CopyInBackground => (
+                "POST",
                 format!("/v2/namespaces/{name}/async"),
-                json!({"copy_from_namespace": other}),
+                Some(json!({"copy_from_namespace": other})),
             ),
         }
     }
@@ -124,7 +157,12 @@ impl Change {
             Self::Retain => {}
             _ if table.is_read_only => return None,
             Self::Upsert(id, value) => {
-                let row = [("id", id.into()), ("note", value.into()), ("v", vector(value))];
+                let row = [
+                    ("id", id.into()),
+                    ("note", value.into()),
+                    ("v", vector(value)),
+                    ("tags", json!([0])),
+                ];
                 table.rows.insert(id, Map::from_iter(row.map(|(name, it)| (name.into(), it))));
             }
             Self::SetVector(id, value) => {
@@ -132,8 +170,16 @@ impl Change {
             }
             Self::ClearVector(id) => _ = table.rows.get_mut(&id).map(|it| it.remove("v")),
             Self::Remove(id) => _ = table.rows.remove(&id),
-            Self::Drop(attribute) => {
-                table.rows.values_mut().for_each(|it| _ = it.remove(attribute))
+            Self::EditArray(id, value) => {
+                if let Some(row) = table.rows.get_mut(&id)
+                    && let Value::Array(tags) = row.entry("tags").or_insert(json!([]))
+                {
+                    tags.retain(|it| *it != 0);
+                    tags.push(value.into());
+                }
+            }
+            Self::Drop(index) => {
+                table.rows.values_mut().for_each(|it| _ = it.remove(ATTRIBUTES[index]))
             }
             Self::Delete => return Some(None),
             _ => unreachable!("the others do not depend on the table"),
