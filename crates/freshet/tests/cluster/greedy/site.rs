@@ -53,9 +53,12 @@ impl Site {
 
     /// A write that has to succeed for the test to mean anything.
     pub async fn load(&self, name: &str, body: &Value) {
+        // An attempt that was applied unheard may fill the backlog, so that only its receipt can answer a resend.
+        let key = rand::random::<u128>().to_string();
+        let client = self.client.clone().with_header("idempotency-key", &key);
         let written = async {
             loop {
-                match self.client.write(name, body).await {
+                match client.write(name, body).await {
                     Ok(reply) if !matches!(reply.status, 429 | 503) => return reply,
                     _ => pause(200).await,
                 }
