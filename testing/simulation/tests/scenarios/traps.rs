@@ -198,8 +198,23 @@ fn a_crash_at_any_moment_leaves_batches_whole() {
 
 #[test]
 fn writers_at_the_backlog_limit_are_refused_at_once_before_and_after_a_takeover() {
-    let adjust =
-        |plan: &mut Plan| (plan.indexers, plan.settings.backlog_limit_bytes) = (0, 16 << 10);
+    write_at_the_backlog_limit_through_a_takeover(|_| {}, true);
+}
+
+#[test]
+#[should_panic(expected = "known bug small_promises_given_up")]
+fn without_a_lease_an_evicted_owner_too_refuses_writes_at_the_backlog_limit_with_a_429() {
+    write_at_the_backlog_limit_through_a_takeover(
+        |plan| (plan.lease, plan.sponsors) = (ms(0), 0),
+        false,
+    );
+}
+
+fn write_at_the_backlog_limit_through_a_takeover(setting: fn(&mut Plan), allows_a_503: bool) {
+    let adjust = |plan: &mut Plan| {
+        (plan.indexers, plan.settings.backlog_limit_bytes) = (0, 16 << 10);
+        setting(plan);
+    };
     tell(adjust, async |client| {
         let (owner, other) = create(client).await;
         let write = |node| client.try_once(node, NAME, upsert(client, 0..20, 1), ms(5_000));
@@ -216,6 +231,7 @@ fn writers_at_the_backlog_limit_are_refused_at_once_before_and_after_a_takeover(
             let may_have_frozen = client.fleet.plan.lease.is_zero() && latest_me() == evicted;
             let mut attempts = join_all((0..3).map(write)).await;
             if may_have_frozen && attempts[owner] == Attempt::Refused(503) {
+                assert!(allows_a_503, "known bug small_promises_given_up: {attempts:?}");
                 attempts.remove(owner);
             }
             assert!(attempts.iter().all(|it| *it == Attempt::Refused(429)), "{attempts:?}");
