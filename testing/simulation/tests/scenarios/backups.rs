@@ -47,7 +47,15 @@ async fn back_up(client: &Client, node: usize) -> (Archive, Vec<(Name, Line)>) {
 
 /// The rows of such a backup, which must be settled.
 pub(super) async fn back_up_and_restore(client: &Client, node: usize) -> Answer {
-    let (world, (archive, lines)) = (&client.fleet.world, back_up(client, node).await);
+    restore(client, node, back_up(client, node).await).await;
+    let rows = client.insist(0, "restored", &READ).await.0;
+    assert!(matches!(rows, Answer::Rows(_)));
+    rows
+}
+
+/// Under the name "restored".
+async fn restore(client: &Client, node: usize, (archive, lines): (Archive, Vec<(Name, Line)>)) {
+    let world = &client.fleet.world;
     assert!(lines.iter().all(|(_, line)| !line.is_unsettled));
     let (archive, transport) = (&archive, &*world.transport(node));
     let (bucket, transfers) =
@@ -55,9 +63,66 @@ pub(super) async fn back_up_and_restore(client: &Client, node: usize) -> Answer 
     let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &[] };
     let restored = restorer.restore(1, &lines, |_| Name::new("restored").unwrap()).await;
     restored.unwrap().remove(0).unwrap();
-    let rows = client.insist(0, "restored", &READ).await.0;
-    assert!(matches!(rows, Answer::Rows(_)));
-    rows
+}
+
+#[test]
+fn a_backup_has_the_write_that_was_acknowledged_just_before_it() {
+    tell(without_indexers, async |client| {
+        let (_, other) = create(client).await;
+        client.perform(NAME, remove(1)).await;
+        assert_eq!(back_up_and_restore(client, other).await, client.perform(NAME, READ).await);
+    });
+}
+
+#[test]
+fn a_backup_has_the_entries_that_are_collected_between_its_read_of_the_head_and_its_listing() {
+    let is_quick = |plan: &mut Plan| plan.weather = Weather::fair(1..=5);
+    tell(is_quick, async |client| {
+        let (world, (_, other)) = (&client.fleet.world, create(client).await);
+        client.await_index(NAME).await;
+        // The floor has yet to show the last of these, so it gives no loss away.
+        for id in 1..=3 {
+            client.perform(NAME, remove(id)).await;
+        }
+        let held = world.hold_listings_of(other, NAME);
+        let collect = async {
+            let last = SLOT.replace("000000000001", "000000000003");
+            assert!(world.storage.read(&last).is_some());
+            world.wait_for(ms(60_000), || world.storage.read(&last).is_none()).await.unwrap();
+            sleep(ms(100)).await;
+            drop(held);
+        };
+        let (rows, ()) = futures::join!(back_up_and_restore(client, other), collect);
+        assert_eq!(rows, client.perform(NAME, READ).await);
+    });
+}
+
+#[test]
+fn a_query_after_a_restore_does_not_share_the_not_found_of_one_before_it() {
+    let is_quick = |plan: &mut Plan| (plan.indexers, plan.weather) = (0, Weather::fair(1..=1));
+    tell(is_quick, async |client| {
+        let (fleet, (_, other)) = (&client.fleet, create(client).await);
+        let (backup, rows) = (back_up(client, other).await, client.perform(NAME, READ).await);
+        let is_preferred = |node: &usize| {
+            let view = fleet.cluster(*node).unwrap().view();
+            view.preferred(&Name::new("restored").unwrap()).map(|it| it.incarnation) == view.me
+        };
+        let node = (0..3).find(is_preferred).unwrap();
+        let query = || client.attempt(node, "restored", &READ, None, CALM_PATIENCE);
+        let held = fleet.world.hold_head_replies(node);
+        let later = async {
+            sleep(ms(10)).await;
+            restore(client, (node + 1) % 3, backup).await;
+            let release = async {
+                sleep(ms(10)).await;
+                drop(held);
+            };
+            futures::join!(query(), release).0
+        };
+        let (earlier, later) = futures::join!(query(), later);
+        assert_eq!(earlier, Attempt::Answered(Answer::Absent), "the race was not staged");
+        assert_eq!(later, Attempt::Answered(rows));
+    });
 }
 
 #[test]

@@ -226,7 +226,6 @@ fn an_owner_that_may_be_stale_refuses_a_write_rather_than_report_damage() {
 }
 
 #[test]
-#[should_panic(expected = "known bug small_promises_given_up")]
 fn with_sponsors_a_namespace_is_taken_over_within_ten_seconds_of_replacing_every_process() {
     tell(
         |plan| (plan.lease, plan.sponsors) = (Duration::ZERO, 3),
@@ -237,8 +236,7 @@ fn with_sponsors_a_namespace_is_taken_over_within_ten_seconds_of_replacing_every
             fleet.replace_all().await;
             let took =
                 world.wait_for(ms(60_000), || !fleet.holders(NAME).is_empty()).await.unwrap();
-            println!("it took {took:?}");
-            assert!(took <= ms(10_000), "known bug small_promises_given_up: it took {took:?}");
+            assert!(took <= ms(10_000), "it took {took:?}");
         },
     );
 }
