@@ -364,17 +364,22 @@ These came after that review, and the reasons are their author's.
 | `5b846c3f` | Restored: the 6 s limit is tried with no header too. It failed, and the system was fixed |
 | `cc6629a8` | Was staged already. `release-forgets-purge` was seen to fail its scenario |
 | `2a0dfa12` | Restored earlier, by `1d1ffbf6` |
-| `b87f7801` | **Not restored.** With the old limits and no lease all three fail: 689 ms with sponsors and 989 ms without (limit 500), 1.505 s (1.5), and a 503 for a 429 from the evicted node. No fix of the system was attempted. 989 ms is over even today's 700 ms, under FRESHET_SPONSORS=0, which CI does not run |
-| `5e7aa739` | **Not restored**, not tried |
+| `b87f7801` | One of three is restored: 1.5 s, after [a fix](bugs/probe_loses_its_turn.md). **Not restored** without a lease: 500 ms through a takeover, and a 429 from an evicted owner. Both now stand beside the looser forms, expected to fail, under followers_need_the_owner and small_promises_given_up. Those files say why; no change to the system was tried for either |
+| `5e7aa739` | Replaced. The old check was wrong: it took a backup for a query, but a backup may have a stored write that no query shows yet. The checker now puts a backup before every change that was sent after its end, even beside a write of unknown outcome |
 | `d48c3221` | Restored: `backup-stops-at-a-seal`, with a new staged scenario |
 | `part_sponsors` | **Not restored.** The story still fails with sponsors (seed 0). scripts/test blames misled_pair_stops_sound_node, which was not traced |
-| `e49c4186` | 900 ms is restored. 60 PUTs is **not** (seed 2 makes 60.4). 303 PUTs and 25,000 MiB were not tried |
+| `e49c4186` | 900 ms and 60 PUTs are restored: the budget is reached a second sooner. So is the rewriting, at 24,000 MiB for every size of indexer, after a change to the policy. 303 PUTs is **not**: it was 90 namespaces at the longest interval, which is now 500 ms on purpose. Each figure is again held to within 3 |
 | `5c9f2ba3` | A new test bounds what `offset` misses across indexing: 10 of 2,000 rows. It does not require an exact fit |
 | `57388391` | Restored: `sponsors-land-out-of-order` fails a unit test. scripts/plant-bugs now runs those too |
 | [Restore points](restore-points.md) | Restored: `loan-ends-when-taken-up`, staged |
 | `2c982c73` | Restored: `probe-head-against-last-slot-alone` fails a unit test. The seeds still hunt the wider one |
 | `d6314afd` | Restored as it was |
 | `2d01b029` | Restored: upgraded seeds undo once every node knows of `format-6`. The 250 upgraded fixed seeds pass. That commit had also dropped `undelete-no-recheck`, which is back and staged |
-| `41144907` | Partly mended earlier, as its later row says. Unchanged |
+| `41144907` | Unchanged. Its entries are checked after a sweep both before and after the restarts. The 500 is still required only after them |
+| `97d580b6` | Restored, and now passes: a listing gets past 17,000 names before the mending too (system fixed). The test that required it to fail there requires that at 40,000 |
+| `a7e9284e` | Partly restored: a new story holds a takeover with sponsors to 10 s from the restart. The old one still awaits the fence, since without that its seed 3 has no holder 4 s after the takeover, which was not traced. The other two changes only make a takeover happen, and are unchanged |
+| `07757009`, `180c601f` | Unchanged. The six stage a lease or a wait for the roster, which sponsors take away, and the two allow no swap, as before. Two stories of the six, of abandoned copies and of a deadly read, still have no form with sponsors |
+| `b37a663f` | It now checks that our description has no `not`, so the discarded error cannot be about ours |
 | `7bdf3e0d`, `fb464ec9` | Unchanged: the expected failure is the open bug lost_last_entry |
-| `90bf5885`, `249637e1`, `07757009`, `180c601f`, `a7e9284e`, `852d3f7f`, `af2d7d3c`, `97d580b6`, `3641923c`, `b37a663f`, `adeb042d` | **Not restored**, not tried |
+| `3641923c` | Unchanged. The old rule was wrong, since the median followed the number of faults. The two slacks add up to the old one |
+| `90bf5885`, `249637e1`, `852d3f7f`, `af2d7d3c`, `adeb042d` | **Not restored**, not tried |

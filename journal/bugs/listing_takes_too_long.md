@@ -46,6 +46,7 @@ A call that has filled its page from one round of listings no longer makes a sec
 
 That still failed behind about a million deleted names, or 17,000 of an earlier build. So a listing that meets mostly deleted names now goes on by [an index of live ones](../many-namespaces.md#listing).
 An upgraded cluster has that once `format-6` is on, since an earlier build creates namespaces without it.
+Until then, the floors of its deleted names are read up to 768 at a time. A listing so passes 17,000 of them in 32 s, and still fails behind 40,000.
 
 ## Cost
 

@@ -2,8 +2,8 @@
 
 - **Status:** open
 - **Harm:** broken promise
-- **Test:** `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `a_deleted_namespace_leaves_no_floor`, `with_a_lease_a_warm_query_reads_nothing_long_after_an_outage` in `testing/simulation/tests/scenarios/given_up.rs`; `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` in `testing/simulation/tests/scenarios/damage/leftovers.rs`
-- **Left:** An idle namespace costs a few reads a day, a deleted one leaves a small floor and another tiny object beside its empty head, and in an upgraded cluster a request to an unused name lists the bucket. With a lease, the first query to each open namespace after a pause or an outage reads its head. `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `with_a_lease_a_warm_query_reads_nothing_long_after_an_outage`, `a_deleted_namespace_leaves_no_floor` and `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` are expected to fail.
+- **Test:** `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `a_deleted_namespace_leaves_no_floor`, `with_a_lease_a_warm_query_reads_nothing_long_after_an_outage` in `testing/simulation/tests/scenarios/given_up.rs`; `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` in `testing/simulation/tests/scenarios/damage/leftovers.rs`; `without_a_lease_an_evicted_owner_too_refuses_writes_at_the_backlog_limit_with_a_429` in `testing/simulation/tests/scenarios/traps.rs`
+- **Left:** An idle namespace costs a few reads a day, a deleted one leaves a small floor and another tiny object beside its empty head, and in an upgraded cluster a request to an unused name lists the bucket. With a lease, the first query to each open namespace after a pause or an outage reads its head. `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `with_a_lease_a_warm_query_reads_nothing_long_after_an_outage`, `a_deleted_namespace_leaves_no_floor` and `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` are expected to fail. So is `without_a_lease_an_evicted_owner_too_refuses_writes_at_the_backlog_limit_with_a_429`, which holds under a lease.
 
 ## How it showed
 
@@ -24,3 +24,6 @@ None was tried, since each old bug was worse. N10 and D3 cannot hold beside thos
 
 Q22, that what audits learned survives a restart or a new owner, was a fourth: an effort that they had raised was lost. Since [paging](paging.md) was fixed, every search starts with the greatest effort that
 audits could have taught it, so a restart changes no answer. The metadata's `audits` and `measured` do start afresh. The API reference said at `2dae3d4` too that `measured` is null until the present owner has made an audit.
+
+That a full backlog is always refused with a 429 holds only under a lease, which is off by default because of [frozen_clock](frozen_clock.md). Without one, an eviction is a node's only sign that it may have been frozen,
+so it refuses the writes that it holds with a 503, before any owner could refuse them with a 429.
