@@ -151,22 +151,20 @@ fn a_hold_that_is_erased_with_its_source_while_it_copies_is_not_called_damaged()
 
 #[test]
 fn a_listing_counts_the_rows_that_are_folded_or_released_after_it_has_read_their_head() {
-    for idle_release in [MINUTE, ms(1_000)] {
+    for idle_release in [ms(60_000), ms(1_000)] {
         let adjust = |plan: &mut Plan| {
-            (plan.nodes, plan.weather) = (1, Weather::fair(1..=1));
+            (plan.nodes, plan.weather) = (1, Weather::fair(1..=100));
             plan.settings.idle_release = idle_release;
         };
         tell(adjust, async |client| {
             client.perform(NAME, upsert(client, 0..20, 0)).await;
-            sleep(ms(500)).await;
-            let held = client.fleet.world.hold_head_replies(0);
-            let release = async {
-                sleep(ms(2_000)).await;
-                drop(held);
+            let list = async |index: u64| {
+                sleep(ms(500 + 5 * index)).await;
+                let page = client.manage("GET", "/v1/namespaces?include=usage".into(), Value::Null);
+                let line = page.await["namespaces"][0].take();
+                assert!(line["approx_row_count"] == 20 && line["stored_bytes"] != 0, "{line}");
             };
-            let list = client.manage("GET", "/v1/namespaces?include=usage".into(), Value::Null);
-            let line = futures::join!(list, release).0["namespaces"][0].take();
-            assert!(line["approx_row_count"] == 20 && line["stored_bytes"] != 0, "{line}");
+            join_all((0..500).map(list)).await;
         });
     }
 }
