@@ -58,6 +58,11 @@ impl Settings {
     pub fn collect_within(&self) -> Duration {
         self.purge_within.min(MAX_COLLECT_WITHIN)
     }
+
+    /// For how long the deletion of a namespace with no retention of its own can be undone.
+    pub fn time_to_undelete(&self) -> Duration {
+        self.retention.unwrap_or(self.collect_within() / 4)
+    }
 }
 
 impl Default for Settings {

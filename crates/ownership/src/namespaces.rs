@@ -217,10 +217,13 @@ impl Namespaces {
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
         self.registry.context.cluster.check_no_outage()?;
+        let mut is_in_doubt = false;
         if let Some(follower) = self.registry.stand_in(&call.name) {
             match follower.query(call, request).await {
                 // Only an owner can answer, and the claim will say why there is none.
-                Err(Failure::Elsewhere(_) | Failure::Error(Error::SnapshotLost)) => {}
+                Err(Failure::Elsewhere(_) | Failure::Error(Error::SnapshotLost)) => {
+                    is_in_doubt = follower.last_probed() > call.arrived;
+                }
                 answer => return answer,
             }
         }
@@ -233,7 +236,11 @@ impl Namespaces {
         let answer = async {
             self.open_for(purpose, call).await?.for_request().query(call, request, true).await
         };
-        self.beside_dry_run(&call.name, request, answer).await
+        match self.beside_dry_run(&call.name, request, answer).await {
+            // A stand-in may answer it, once it has caught up.
+            Err(Failure::Lasting(error)) if !is_in_doubt => Err(error.into()),
+            answer => answer,
+        }
     }
 
     async fn open_for(&self, purpose: Purpose, call: &Call) -> Result<Arc<Owned>, Failure> {
@@ -365,6 +372,15 @@ impl Namespaces {
             .for_request()
             .refuse(call, identity, refusal)
             .await
+    }
+
+    /// Keeps the other attempts at a change whose customer's key was refused from undoing anything later.
+    pub async fn note_unserved(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
+        if !identity.may_be_resend() {
+            return Ok(());
+        }
+        let owned = self.open_to_change(call, identity).await?;
+        Ok(owned.for_request().note_unserved(call, identity).await?)
     }
 
     /// How much the namespace holds.
@@ -619,7 +635,7 @@ impl Namespaces {
                 match Box::pin(self.sweeper.visit(&name, markers, false)).await {
                     Ok(()) => {}
                     Err(Failure::Elsewhere(_)) => return Err(no_longer_owner()),
-                    Err(Failure::Error(error)) => return Err(error),
+                    Err(Failure::Error(error) | Failure::Lasting(error)) => return Err(error),
                 }
             }
         }

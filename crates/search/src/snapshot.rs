@@ -256,6 +256,11 @@ impl Snapshot {
         self.0.tail.chunks().iter().map(|live| &live.chunk)
     }
 
+    /// The place of the tail's first entry that deleted or overwrote a row which no segment held yet.
+    pub fn first_hiding_entry(&self) -> Option<usize> {
+        self.0.tail.first_hiding_entry()
+    }
+
     /// The schema.
     pub fn schema(&self) -> &Arc<Schema> {
         &self.0.schema
@@ -360,7 +365,7 @@ impl Snapshot {
 /// In ascending order, ids that share a page of a dictionary are looked up together.
 fn sorted_keys<'a>(ids: impl IntoIterator<Item = &'a Id>) -> Vec<Key<'a>> {
     let mut keys: Vec<_> = ids.into_iter().map(|id| Key::of(&id.0)).collect();
-    keys.sort_unstable();
+    freshet_governor::sort(&mut keys);
     keys.dedup();
     keys
 }

@@ -34,6 +34,8 @@ pub const CANARIES: &str = freshet_bucket::CANARIES;
 pub const PREFIXES: &str = "prefixes/";
 /// Holds a note of each place that the cluster has been backed up to.
 pub const BACKUP_NOTES: &str = "backed-up-to/";
+/// The [note](crate::retention::kept_versions) that the bucket has kept old versions.
+pub const KEPT_VERSIONS: &str = "kept-versions";
 /// Holds a record of each restore from a backup, by which its command goes on if it is run again.
 pub const RESTORES: &str = "restores/";
 /// Within a log, holds the second key of each slot.

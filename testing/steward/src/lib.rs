@@ -16,12 +16,18 @@ pub struct Known {
     /// `None` if it has no namespace.
     pub table: Option<Table>,
     is_retained: bool,
+    undoable_for: Duration,
     /// What an undeletion may bring back, and until when it must.
     deleted: Option<Table>,
     kept_until: Duration,
 }
 
 impl Known {
+    /// With no retention of its own, a deletion must be `undoable_for` this long.
+    pub fn new(undoable_for: Duration) -> Self {
+        Self { undoable_for, ..Self::default() }
+    }
+
     /// Follows a `change` that was `sent`, and `answered` with `status`. False if that status is wrong.
     #[must_use]
     pub fn follow(
@@ -45,7 +51,11 @@ impl Known {
             Change::Retain => self.is_retained = true,
             Change::Purge => (self.deleted, self.kept_until) = (None, sent),
             Change::Delete => {
-                let period = RETENTION * std::mem::take(&mut self.is_retained).into();
+                let period = if std::mem::take(&mut self.is_retained) {
+                    RETENTION
+                } else {
+                    self.undoable_for
+                };
                 (self.deleted, self.kept_until) = (before, sent + period);
             }
             _ => {}

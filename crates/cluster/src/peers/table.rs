@@ -19,6 +19,7 @@ use super::clocks::{self, PeerClocks};
 use super::detector::{Health, Liveness, WITNESSES, Watch};
 use super::link::{Bridge, Link, SAMPLE_INTERVAL};
 use super::self_check::{Signs, Vitals};
+use super::witnessed::Witnessed;
 use crate::{FORMAT_5, Incarnation, Role, View};
 
 const WATCHED: usize = 2;
@@ -59,6 +60,7 @@ pub(crate) struct PeerTable {
     /// The others, from our successor on. Tokens are random, so neighbours share no rack.
     ring: Vec<Incarnation>,
     peers: BTreeMap<Incarnation, Peer>,
+    pub(crate) witnessed: Witnessed,
     /// `None` if this process trusts its own clock.
     pub(crate) clocks: Option<PeerClocks>,
 }
@@ -73,7 +75,10 @@ impl PeerTable {
         let is_reborn = std::mem::replace(&mut self.me, view.me) != view.me;
         let members = view.roster.members.iter().map(|member| member.incarnation);
         self.ring = members.filter(|&member| Some(member) != view.me).collect();
-        self.peers.retain(|&peer, _| view.member(peer).is_some());
+        self.witnessed.on_view(view, now);
+        for (lost, peer) in self.peers.extract_if(.., |&peer, _| view.member(peer).is_none()) {
+            self.witnessed.on_loss(lost, peer.last_heard != Instant::default(), now);
+        }
         for &member in &self.ring {
             if is_reborn || !self.peers.contains_key(&member) {
                 let needs_witness = view.me.is_none_or(|me| !view.can_accuse(me, member));
@@ -269,6 +274,10 @@ impl PeerTable {
     pub(crate) fn vitals(&self, now: Instant) -> Vec<(Incarnation, Vitals)> {
         let all = self.peers.iter().filter_map(|(&it, peer)| Some((it, peer.vitals?)));
         all.filter(|(_, vitals)| vitals.is_believed(now)).collect()
+    }
+
+    pub(crate) fn is_suspect(&self, peer: Incarnation, health: Health) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| peer.liveness.is_suspect(health))
     }
 
     /// How many peers may be about to be evicted.

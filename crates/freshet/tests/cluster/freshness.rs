@@ -110,12 +110,13 @@ async fn warm_queries_and_idle_namespaces_make_no_bucket_request() {
 }
 
 #[tokio::test]
-async fn no_write_query_or_takeover_lists_the_bucket() {
+async fn no_write_query_or_takeover_waits_for_a_listing() {
     let cluster = Cluster::start(2, &["--grace=600000"]).await;
     let mut table = Table::new("unlisted", 8);
     // With every listing taking hours, a request that waited for one would never be answered.
     let all = Profile { list_factor: Some(100_000), ..Default::default() };
     cluster.set_faults(&Faults { all, ..Default::default() }).await.unwrap();
+    let start = std::time::Instant::now();
     table.upsert(&cluster.client(0), 0..100, 1).await;
     let cast = cluster.cast(&table.name).await;
     cast.owner.kill().await;
@@ -123,7 +124,9 @@ async fn no_write_query_or_takeover_lists_the_bucket() {
         table.upsert(&cast.through_other, 50..150, version).await;
         table.check(&cast.through_other).await;
     }
-    assert_eq!(cluster.traffic(&table.name).await.unwrap().total.list, 0);
+    // Each claim makes one, which is sent again after five seconds without a reply.
+    let listings = cluster.traffic(&table.name).await.unwrap().total.list;
+    assert!(listings <= 2 + start.elapsed().as_secs() / 5, "{listings} listings");
 }
 
 #[tokio::test]

@@ -122,12 +122,12 @@ impl Owner {
     }
 
     /// Its right to the namespace, which is also what vouches for the replica's freshness.
-    pub fn tenure(&self) -> &Tenure {
+    pub fn tenure(&self) -> &Arc<Tenure> {
         &self.tenure
     }
 
     /// What deletes its garbage.
-    pub fn collector(&self) -> &Collector {
+    pub fn collector(&self) -> &Arc<Collector> {
         &self.collector
     }
 
@@ -304,7 +304,6 @@ impl Owner {
     ) -> Result<WriteOutcome, Failure> {
         let outcome = self.writer.write(call, request, identity, first).await;
         if matches!(outcome, Err(Failure::Error(Error::Overloaded { .. })))
-            && call.presence.is_some_and(|it| it.can_defer)
             && digests::would_stop_resend(&self.tenure, identity, call.deadline).await
         {
             return Err(Error::Overtaken.into());
@@ -321,6 +320,11 @@ impl Owner {
         refusal: Error,
     ) -> Result<WriteOutcome, Failure> {
         self.writer.answer_unchanged(call, identity, Err(refusal)).await
+    }
+
+    /// Saves the receipt of an attempt that fails because a customer's key is refused.
+    pub async fn note_unserved(&self, call: &Call, identity: Identity) -> Result<(), Error> {
+        self.writer.note_unserved(call, identity).await
     }
 
     /// Saves the receipt of a request that starts a copy in the background, unless the receipts refuse it.

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_model::{Error, Properties, ScalarType, Schema};
-use freshet_storage::features::FORMAT_6;
-use freshet_storage::head::past::{Past, Positions};
+use freshet_storage::features::{FORMAT_6, FORMAT_7};
+use freshet_storage::head::past::{Past, Positions, UNDATED};
 use freshet_storage::head::restore_points::{RestorePoint, Retained, SPANS_PER_RETENTION};
 use freshet_storage::head::{Contents, Head};
 use freshet_storage::retention::copies::CopyId;
@@ -41,7 +41,7 @@ pub(crate) fn chosen_period(context: &Context, properties: &Properties) -> Optio
 /// For how long the states under `head` are kept once they are left behind. `None` if they are not.
 pub(crate) fn period(context: &Context, head: &Head, is_deletion: bool) -> Option<Duration> {
     let is_purging = head.purging.request.is_some() && !is_deletion;
-    let by_default = || is_deletion.then(|| context.settings.collect_within() / 4);
+    let by_default = || is_deletion.then(|| context.settings.time_to_undelete());
     let period = chosen_period(context, &head.properties).or_else(by_default)?;
     let is_on = context.cluster.view().roster.is_on(FORMAT_6);
     (is_on && !is_purging && !period.is_zero()).then_some(period)
@@ -89,12 +89,15 @@ fn past_with(head: &Head, contents: Contents, log: Positions) -> Past {
 
 /// The same for a namespace that could not be loaded, and that is deleted with this commit `stamp`.
 fn unloaded_past(tenure: &Tenure, head: &Head, stamp: i64) -> Option<Past> {
-    // If only its log says that it exists, the first entry brings the schema.
+    let log = tenure.unloaded_log.get()?.clone();
+    // If only its log says that it exists, the first entry brings the schema and the date.
     let created = || {
         let schema = Schema::new(ScalarType::Uint, Vec::new(), Vec::new());
-        Contents::created(schema.into(), stamp.saturating_sub(1))
+        let has_date = head.is_new()
+            && log.iter().next().is_some()
+            && tenure.context.cluster.view().roster.is_on(FORMAT_7);
+        Contents::created(schema.into(), if has_date { UNDATED } else { stamp.saturating_sub(1) })
     };
-    let log = tenure.unloaded_log.get()?.clone();
     Some(past_with(head, head.contents.clone().unwrap_or_else(created), log))
 }
 

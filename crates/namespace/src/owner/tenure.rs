@@ -111,9 +111,11 @@ impl Tenure {
         saved.head.convert_spares();
         let issued = state.tail_receipts().map(|receipt| receipt.issued);
         let age = issued.fold(saved.head.age, Ord::max);
-        let floor =
-            FloorKeeper::start(context.clone(), replica.name().clone(), saved.head.epoch, floor);
         let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
+        let mirrored_end = Some(end)
+            .filter(|it| state.documents.existing().is_ok() && saved.head.mirrors(it.epoch));
+        let (name, epoch) = (replica.name().clone(), saved.head.epoch);
+        let floor = FloorKeeper::start(context.clone(), name, epoch, floor, mirrored_end);
         // The head may be what is damaged, and a floor would then refuse the one that repairs it.
         if state.documents.existing().is_ok() {
             floor.note_head(&saved.head, saved.head.ahead_of_floor);
@@ -149,7 +151,7 @@ impl Tenure {
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(age, now),
             renewals: Renewals::new(&saved.head.copies, age),
-            digesting: Digesting::default(),
+            digesting: Digesting::new(&saved.head),
             early_receipts: Mutex::default(),
             feed: Feed::new(replica.clone(), &saved.head, handed_over_at),
             sent_generation: AtomicU64::new(saved.head.generation.0),
@@ -369,6 +371,7 @@ impl Tenure {
                 .note_head(&head, head.change_since(&saved.head).filter(|_| !is_shown_already));
         }
         self.fence.note_head(&head);
+        self.digesting.note_head(&head);
         self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
         *self.purge_within.lock() = head.purging.within;
         self.live_keys.note_swap(&saved.head, &head, &self.floor);

@@ -39,6 +39,8 @@ pub enum Identity {
         retry_count: u8,
         /// Whether its client's transport may send it twice, with the same count.
         may_be_copied: bool,
+        /// Whether it is a first attempt whose repeats are deferred.
+        can_defer: bool,
     },
 }
 
@@ -65,6 +67,8 @@ pub enum KeyOrigin {
         /// Whether that was so long ago that the key's receipt may have ended.
         is_old: bool,
     },
+    /// A node, for a copy in the background whose start has been judged.
+    Copy,
 }
 
 impl Identity {
@@ -81,24 +85,39 @@ impl Identity {
         self.key_of_whole_call().map(|key| alias(key).0)
     }
 
-    /// Whether an earlier attempt at it may be in the network. Its answer must then leave a receipt
+    /// Whether an earlier attempt at it, or a copy that could be stopped, may be in the network.
+    /// Its answer must then leave a receipt
     /// even if nothing changed, or that attempt could be applied once the namespace has moved on.
     pub fn may_be_resend(self) -> bool {
-        !matches!(self, Self::Numbered { retry_count: 0, may_be_copied: false, .. })
+        !matches!(
+            self,
+            Self::Numbered { retry_count: 0, may_be_copied: false, can_defer: false, .. }
+        )
     }
 
-    /// If its count is above 0, the hashes under which an earlier attempt's receipt could have been filed.
+    /// If its count is above 0, or its client may have used its key for an earlier call: the hashes
+    /// under which an earlier attempt's receipt could have been filed.
     pub(crate) fn hashes_if_resend(self) -> Vec<RequestHash> {
         match self {
-            Self::Keyed { key, retry_count: Some(1..), .. } => vec![key, alias(key)],
+            Self::Keyed { key, retry_count: Some(1..), .. }
+            | Self::Keyed { key, origin: KeyOrigin::Client, .. } => vec![key, alias(key)],
             Self::Numbered { request, retry_count: 1.., .. } => vec![request],
             _ => Vec::new(),
         }
     }
 
+    /// Whether its call may have begun so long ago that only a digest could know of it.
+    pub(crate) fn may_be_old(self) -> bool {
+        !self.may_be_first()
+            && !matches!(self, Self::Keyed { origin: KeyOrigin::Deferral { .. }, .. })
+    }
+
     /// Whether its key or its count says so.
     pub fn shows_resend(self) -> bool {
-        self.may_be_resend() && !matches!(self, Self::Anonymous { .. })
+        !matches!(
+            self,
+            Self::Numbered { retry_count: 0, may_be_copied: false, .. } | Self::Anonymous { .. }
+        )
     }
 
     /// Whether it has a count of 0, or neither a count nor a key.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_model::Error;
 use freshet_storage::age::Age;
-use freshet_storage::receipts::{Effect, KeptAnswer, Kind, Receipt, RequestHash};
+use freshet_storage::receipts::{Effect, Gap, KeptAnswer, Kind, Receipt, RequestHash};
 
 use super::identity::Identity;
 use super::last_changes::LastChanges;
@@ -34,6 +34,9 @@ pub(crate) struct ReceiptTable {
     spans: BTreeMap<Age, Span>,
     /// When the last receipt was issued that is missing.
     end_of_gap: Option<Age>,
+    /// When receipts last went missing that had expired.
+    expired_gap: Option<Age>,
+    last_issued: Age,
     pub last_changes: LastChanges,
 }
 
@@ -72,6 +75,8 @@ impl ReceiptTable {
             window,
             spans: BTreeMap::new(),
             end_of_gap: None,
+            last_issued: Age::default(),
+            expired_gap: None,
             last_changes: LastChanges::default(),
         }
     }
@@ -85,6 +90,16 @@ impl ReceiptTable {
     /// Whether receipts are missing that would not have expired yet.
     pub fn has_gap(&self, now: Age) -> bool {
         self.end_of_gap.is_some_and(|issued| !self.is_expired(issued, now))
+    }
+
+    /// Whether older ones have gone missing within the window.
+    pub fn has_expired_gap(&self, now: Age) -> bool {
+        self.expired_gap.is_some_and(|issued| !self.is_expired(issued, now))
+    }
+
+    /// When any request was last answered.
+    pub fn last_issued(&self) -> Age {
+        self.last_issued
     }
 
     /// When the last missing receipt was issued.
@@ -129,6 +144,7 @@ impl ReceiptTable {
     /// Receipts may come in any order, but one with an answer must come before its outline.
     pub fn remember(&mut self, receipt: Receipt) {
         let (bytes, Receipt { issued, kind }) = (receipt.memory_bytes(), receipt);
+        self.last_issued = self.last_issued.max(issued);
         let span = self.spans.entry(self.end_of_span(issued)).or_default();
         match kind {
             Kind::Keyed { key, answer } => {
@@ -144,6 +160,7 @@ impl ReceiptTable {
                 *known =
                     (known.0.max(issued), known.1.into_iter().chain(effect).reduce(Effect::or));
             }
+            Kind::Gap(Gap::Expired) => self.expired_gap = self.expired_gap.max(Some(issued)),
             Kind::Gap(_) => self.end_of_gap = self.end_of_gap.max(Some(issued)),
         }
     }
@@ -181,8 +198,12 @@ mod tests {
         retry_count: None,
         origin: KeyOrigin::Client,
     };
-    const NUMBERED: Identity =
-        Identity::Numbered { request: RequestHash(4), retry_count: 0, may_be_copied: false };
+    const NUMBERED: Identity = Identity::Numbered {
+        request: RequestHash(4),
+        retry_count: 0,
+        may_be_copied: false,
+        can_defer: false,
+    };
 
     #[test]
     fn a_table_that_is_full_of_keys_refuses_only_keys_until_they_expire() {

@@ -62,6 +62,8 @@ impl LiveChunk {
 struct Entry {
     chunk: Chunk,
     live_rows: u32,
+    /// Whether it deleted or overwrote a row of an earlier entry.
+    hides_rows: bool,
 }
 
 /// The latest change to an id.
@@ -94,9 +96,14 @@ impl Tail {
         self.entries.iter().map(|entry| &entry.chunk)
     }
 
+    pub fn first_hiding_entry(&self) -> Option<usize> {
+        self.entries.iter().position(|entry| entry.hides_rows)
+    }
+
     /// Adds an entry's `chunk`, and appends to `new_ids` those of its ids that the tail did not yet know.
     pub fn push<'a>(&mut self, chunk: &'a Chunk, new_ids: &mut Vec<&'a Id>) {
         let sequence = self.first_sequence + self.entries.len() as u64;
+        let mut hides_rows = false;
         for (id, row) in chunk.ids() {
             match self.latest.insert(id.clone(), Latest { sequence, row }) {
                 None => new_ids.push(id),
@@ -104,11 +111,12 @@ impl Tail {
                     self.entries[(sequence - self.first_sequence) as usize].live_rows -= 1;
                     let holder = self.chunks.partition_point(|it| it.entries.end <= sequence);
                     self.chunks[holder].hide(id);
+                    hides_rows = true;
                 }
                 Some(_) => {}
             }
         }
-        self.entries.push(Entry { chunk: chunk.clone(), live_rows: chunk.rows() });
+        self.entries.push(Entry { chunk: chunk.clone(), live_rows: chunk.rows(), hides_rows });
         self.chunks.push(LiveChunk {
             chunk: chunk.clone(),
             hidden: Hidden::default(),
@@ -171,7 +179,7 @@ impl Tail {
 
     pub fn size(&self) -> Size {
         let mut size = Size::default();
-        for &Entry { ref chunk, live_rows } in &self.entries {
+        for &Entry { ref chunk, live_rows, .. } in &self.entries {
             let (rows, bytes) = chunk.backlog();
             size.rows += u64::from(live_rows);
             size.logical_bytes += crate::prorate(chunk.document_bytes(), live_rows, chunk.rows());

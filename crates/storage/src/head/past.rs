@@ -15,6 +15,9 @@ use crate::paths::Part;
 use crate::position::{Epoch, Position, Slot};
 use crate::retention::purging::Purging;
 
+/// Stands for the stamp of a creation that is in a log which its owner could not read.
+pub const UNDATED: i64 = 0;
+
 /// All that is needed to rebuild a namespace as of any stamp from that of its contents to that of its last entry.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Past<C = Arc<Contents>> {
@@ -44,6 +47,11 @@ impl Past {
     /// The earliest stamp as of which it can give the namespace.
     pub fn first_stamp(&self) -> i64 {
         self.contents.updated_at
+    }
+
+    /// Whether only its first entry says when it was created.
+    pub fn is_undated(&self) -> bool {
+        self.contents.created_at == UNDATED
     }
 
     /// Its objects.

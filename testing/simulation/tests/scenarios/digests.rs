@@ -91,6 +91,8 @@ fn every_resend_of_a_steady_load_is_recognised_by_a_few_reads_and_first_attempts
                 let made =
                     storage.take_requests().into_iter().filter(|it| it.key.starts_with("digests/"));
                 assert!(reads.contains(&made.count()));
+                // The resend finds nothing cached.
+                shut_down_for(client, ms(0)).await;
             }
         },
     );
@@ -112,6 +114,39 @@ fn a_digest_lasts_for_a_day_and_is_then_collected_unprompted() {
             sleep(HOUR + ms(60_000)).await;
             assert_eq!(digests(client), [""; 0]);
             apply(client, &write, 1).await;
+        },
+    );
+}
+
+#[test]
+fn brief_namespaces_share_one_object_in_which_each_finds_just_its_own_changes() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let write_all = async |id: u64, retry_count: u16| {
+                let write = |number: u64| {
+                    let request = http::Request::post(format!("/v2/namespaces/brief-{number}"))
+                        .header("x-stainless-retry-count", retry_count);
+                    crate::keys::send(
+                        client,
+                        0,
+                        request,
+                        json!({"upsert_rows": [{"id": id + number}]}),
+                    )
+                };
+                join_all((0..20).map(write)).await
+            };
+            assert_eq!(write_all(0, 0).await, [200; 20]);
+            for number in 0..20 {
+                client
+                    .insist(client.unique(), &format!("brief-{number}"), &Operation::Delete)
+                    .await;
+            }
+            sleep(ms(900_000)).await;
+            assert_eq!(digests(client).len(), 1);
+            shut_down_for(client, ms(0)).await;
+            assert_eq!(write_all(0, 1).await, [503; 20]);
+            assert_eq!(write_all(1, 1).await, [200; 20]);
         },
     );
 }
@@ -177,6 +212,49 @@ fn receipts_that_arrive_expired_while_a_digest_is_made_get_into_the_next() {
             sleep(ms(20_000)).await;
             apply(client, &remove(1), 0).await;
             assert_eq!(send(client, &write, 1).await, Attempt::Unknown);
+        },
+    );
+}
+
+/// A program that repeats a call under its key sends no count, or its SDK starts again from 0.
+#[test]
+fn a_key_stops_a_repeat_for_a_day_whatever_its_count() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let write = upsert(client, [1], 0);
+            let send = || client.attempt(0, OTHER, &write, Some(1_001), CALM_PATIENCE);
+            assert!(matches!(send().await, Attempt::Answered(_)));
+            assert_eq!(send_with_key(client, 1, 0).await, 200);
+            for name in [OTHER, "keyed"] {
+                client.insist(1_002, name, &Operation::Delete).await;
+            }
+            sleep(ms(400_000)).await;
+            for down in [ms(0), 23 * HOUR, ms(0)] {
+                assert_eq!(send().await, Attempt::Unknown);
+                assert_eq!(send_with_key(client, 1, 0).await, 503);
+                shut_down_for(client, down).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn new_keys_make_no_reads_of_what_their_owner_has_stored() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            for id in 0..40 {
+                storage.take_requests();
+                assert_eq!(send_with_key(client, id, 0).await, 200);
+                let mut made = storage.take_requests();
+                made.retain(|it| it.key.starts_with("digests/") || it.key.contains("/receipts/"));
+                assert!(made.iter().all(|it| it.verb != Verb::Get));
+                // No write coincides with the making of a digest.
+                sleep(ms(23_000)).await;
+            }
+            assert!(!digests(client).is_empty());
         },
     );
 }

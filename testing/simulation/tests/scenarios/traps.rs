@@ -241,7 +241,7 @@ fn write_at_the_backlog_limit_through_a_takeover(setting: fn(&mut Plan), allows_
 }
 
 #[test]
-fn warm_queries_and_idle_namespaces_ask_the_bucket_for_nothing_and_writes_never_list() {
+fn warm_queries_and_idle_namespaces_ask_the_bucket_for_nothing_and_only_a_claim_lists() {
     tell(
         |_| {},
         async |client| {
@@ -250,7 +250,8 @@ fn warm_queries_and_idle_namespaces_ask_the_bucket_for_nothing_and_writes_never_
             create(client).await;
             client.await_index(NAME).await;
             client.perform(NAME, READ).await;
-            assert!(storage.take_requests().iter().all(|request| request.verb != Verb::List));
+            let listings = storage.take_requests().into_iter().filter(|it| it.verb == Verb::List);
+            assert_eq!(listings.count(), 1, "only the claim lists");
             sleep(ms(10_000)).await;
             storage.take_requests();
             for _ in 0..50 {

@@ -352,11 +352,11 @@ fn legal_holds_that_were_made_of_each_other_can_both_be_purged() {
             client.manage("POST", format!("/v2/namespaces/{name}"), body)
         };
         let remove = async |name| {
-            for change in [Operation::SetReadOnly(false), Operation::Delete] {
-                let attempt =
-                    client.attempt(0, name, &change, Some(client.unique()), CALM_PATIENCE).await;
-                assert_eq!(attempt, Attempt::Answered(Answer::Yes));
-            }
+            let (lift, key) = (Operation::SetReadOnly(false), Some(client.unique()));
+            let lifted = client.send_numbered(0, name, &lift, 0, CALM_PATIENCE).await;
+            assert_eq!(lifted, Attempt::Answered(Answer::Yes));
+            let deleted = client.attempt(0, name, &Operation::Delete, key, CALM_PATIENCE).await;
+            assert_eq!(deleted, Attempt::Answered(Answer::Yes));
         };
         let stalls = Vec::from_iter(fleet.addresses().map(|it| fleet.world.hold_segments(it)));
         hold("first", NAME).await;
@@ -423,7 +423,8 @@ fn the_first_states_are_kept_though_their_owner_dies_before_the_head_says_that_t
         async |client| {
             let (fleet, world) = (&client.fleet, &client.fleet.world);
             let held = Vec::from_iter(fleet.addresses().map(|it| world.hold_creations(it)));
-            client.perform(NAME, upsert(client, 0..3, 0)).await;
+            // A resend would wait for the head that is held.
+            succeed(client, client.any_node(), upsert(client, 0..3, 0)).await;
             let (owner, created_at) =
                 (fleet.holders(NAME)[0], metadata(client).await["created_at"].clone());
             let (stamp, rows) = look(client).await;

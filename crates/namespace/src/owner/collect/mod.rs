@@ -14,6 +14,7 @@
 mod collector;
 mod history;
 mod late_entries;
+mod late_puts;
 mod orphans;
 
 pub use collector::{Collector, Output};

@@ -11,6 +11,7 @@ use freshet_storage::retention::purging::AT_ONCE;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::choice::too_early;
 use crate::context::Context;
 use crate::owner::description::{Description, plan_folds};
 use crate::state::TailEntry;
@@ -68,7 +69,9 @@ impl Rewind {
         let (mut tail, mut schema) = (VecDeque::new(), past.contents.schema.clone());
         let (mut first_write, mut last_stamp) = (None, past.first_stamp());
         while let Some((entry, stamp, new_schema)) = entries.try_next().await? {
-            if stamp > *as_of {
+            if stamp > *as_of && first_write.is_none() && past.is_undated() {
+                return Err(too_early(source, stamp));
+            } else if stamp > *as_of {
                 break;
             }
             first_write.get_or_insert(stamp);
@@ -94,6 +97,8 @@ impl Rewind {
             size: Size::default(),
             hidden: Checkpoint::default(),
             life: Some(past.contents.life()),
+            purge_within: purging.within,
+            created_at: first_write.filter(|_| past.is_undated()),
             schema,
             segments,
         })
