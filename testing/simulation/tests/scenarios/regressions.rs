@@ -226,6 +226,22 @@ fn an_owner_that_may_be_stale_refuses_a_write_rather_than_report_damage() {
 }
 
 #[test]
+fn with_sponsors_a_namespace_is_taken_over_within_ten_seconds_of_replacing_every_process() {
+    tell(
+        |plan| (plan.lease, plan.sponsors) = (Duration::ZERO, 3),
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            create(client).await;
+            client.await_index(NAME).await;
+            fleet.replace_all().await;
+            let took =
+                world.wait_for(ms(60_000), || !fleet.holders(NAME).is_empty()).await.unwrap();
+            assert!(took <= ms(10_000), "it took {took:?}");
+        },
+    );
+}
+
+#[test]
 fn a_namespace_is_not_released_as_idle_while_a_copy_into_it_runs() {
     tell(
         |plan| plan.settings.idle_release = ms(100),
