@@ -15,4 +15,4 @@ Tombstones wait a quarter longer than rows. The copy kept its source's time for 
 
 ## Fix
 
-The source tells its time to purge, and the copy brings its dates forward by the difference between the two delays.
+The source tells its time to purge, and the copy brings its dates forward by the difference between the two delays. Its rows are so rewritten that much sooner than they need to be.

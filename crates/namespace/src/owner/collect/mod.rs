@@ -13,7 +13,6 @@
 
 mod collector;
 mod history;
-mod late_entries;
 mod late_puts;
 mod orphans;
 
