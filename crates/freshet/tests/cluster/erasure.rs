@@ -198,7 +198,15 @@ async fn erasing_waits_for_no_lifted_hold_that_it_has_yet_to_purge() {
     let hold = r#"{"branch_from_namespace":"acme-a","read_only":true}"#;
     call(&cluster, "POST", "/v2/namespaces/acme-b", hold).await;
     call(&cluster, "PATCH", "/v1/namespaces/acme-b/metadata", r#"{"read_only":false}"#).await;
-    let ran = tool(&cluster, "erase --prefix acme- --jobs 1 --wait 60").await.ok();
+    // The hold's own purge waits for its copying to end.
+    let heal = async {
+        until_true("the hold is deleted", async || {
+            client.metadata("acme-b").await.unwrap().status == 404
+        })
+        .await;
+        cluster.set_faults(&Faults::default()).await.unwrap();
+    };
+    let ran = tokio::join!(tool(&cluster, "erase --prefix acme- --jobs 1 --wait 60"), heal).0.ok();
     assert_eq!(ran.stdout.matches("erased acme-").count(), 2, "{ran:?}");
 }
 

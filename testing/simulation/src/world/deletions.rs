@@ -16,7 +16,11 @@ pub(super) fn check_deletion_is_kept(old: &[u8], new: &[u8], now: i64) {
     // A deletion puts a running purge back to this stage too, but the next stage follows before anything is let go.
     let is_asked_for = matches!(new.purging.request, Some(PurgeRequest::Index(_)));
     if new.revision == old.revision + 1 && new.generation == old.generation && !is_asked_for {
-        let least = expiry(&old).map(|it| it - 2 * STORE_CLOCK_TOLERANCE.as_millis() as i64);
+        // A head from another story's bucket may be dated in this one's future.
+        let kept = old.undeletable(now).and_then(|it| it.retained);
+        let least = kept.map(|it| {
+            it.expiry() - (it.grown_at - now).max(0) - 2 * STORE_CLOCK_TOLERANCE.as_millis() as i64
+        });
         assert!(
             least.is_none_or(|it| it <= expiry(&new).unwrap_or(now)),
             "the deletion of {:?} has lost its time to be undone",

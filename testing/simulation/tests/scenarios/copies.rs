@@ -353,14 +353,15 @@ fn a_copy_is_rewritten_when_its_source_would_be_and_no_sooner() {
     let hour = Some(("PATCH", json!({"within_seconds": 3_600})));
     let now = Some(("POST", json!({})));
     // Rows wait for half of the time, which is 80 minutes here unless the source has its own.
-    for (order, minutes) in [(None, 40), (hour, 30), (now, 0)] {
+    // Then the copy begins sooner by as much as its tombstones wait longer, which is a quarter of ten minutes.
+    for (order, seconds) in [(None, 2_400), (hour, 1_800 - 150), (now, 0)] {
         let adjust = |plan: &mut Plan| {
             plan.settings.purge_within = ms(4_800_000);
             plan.settings.idle_release = ms(4_800_000);
         };
         tell(adjust, async |client| {
             let took = time_to_purge_a_copy(client, order.clone()).await;
-            assert!(took.abs_diff(ms(minutes * 60_000)) < ms(60_000), "{took:?} for {order:?}");
+            assert!(took.abs_diff(ms(seconds * 1_000)) < ms(60_000), "{took:?} for {order:?}");
         });
     }
 }
