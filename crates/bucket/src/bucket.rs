@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use crate::attempts::{self, Attempts, Kind, NO_REPLY, Unreachable};
 use crate::health::{Access, Health};
 use crate::link::{Link, read_cost};
-use crate::queue::{Cost, Permit, Priority, Queue};
+use crate::queue::{Cost, MIN_READ_BYTES, Permit, Priority, Queue};
 use crate::rewrites::RecentSwaps;
 use crate::sparing::Room;
 use crate::store::KEYS_PER_REQUEST;
@@ -41,6 +41,8 @@ pub(crate) const SINGLE_REQUEST_LIMIT: Duration = Duration::from_secs(5);
 /// Where a path in doubt is tried. No namespace has this name, and nothing is ever stored there.
 const CHECKED_KEY: &str = "namespaces/~check";
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A busy store may need longer for a full batch than any request gets. It is then sent this many at a time.
+const KEYS_PER_SLOW_DELETION: usize = 32;
 /// After so many failed calls a deletion stops. Finding one key in a full batch takes up to twenty.
 const MAX_FAILED_DELETIONS: usize = 32;
 /// One call that counts no bytes against the window.
@@ -340,6 +342,12 @@ impl Bucket {
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
         self.check_not_withheld(key).await?;
+        // A replay peeks at each slot's mirror. A small node has few places for ranges, since their bodies can be large.
+        if self.run.is_some() && (1..=MIN_READ_BYTES).contains(&range.end) {
+            let (kind, progress) = (&self.kinds.replay, &Progress::default());
+            let _permit = self.turn(kind, NO_BYTES).await?;
+            return Ok(self.transfer(kind, key, Some(range), progress).await?.map(|it| it.body));
+        }
         self.get_parts((&self.kinds.range, PART_BYTES), None, key, range).await
     }
 
@@ -426,8 +434,19 @@ impl Bucket {
 
     /// Deletes the keys; absent ones are no error.
     pub async fn delete(&self, keys: &[String]) -> Result<(), Unreachable> {
-        for keys in keys.chunks(self.store.keys_per_deletion()) {
-            self.call(&self.kinds.delete, &Progress::default(), || self.store.delete(keys)).await?;
+        let (mut keys, mut size) = (keys, self.store.keys_per_deletion());
+        while !keys.is_empty() {
+            let (batch, rest) = keys.split_at(size.min(keys.len()));
+            match self
+                .call(&self.kinds.delete, &Progress::default(), || self.store.delete(batch))
+                .await
+            {
+                Ok(()) => keys = rest,
+                Err(error) if error.reason == NO_REPLY && batch.len() > KEYS_PER_SLOW_DELETION => {
+                    size = KEYS_PER_SLOW_DELETION;
+                }
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }

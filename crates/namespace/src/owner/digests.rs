@@ -13,7 +13,7 @@ use freshet_format::{Block, ObjectId};
 use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Instant, Lane};
 use freshet_model::Error;
-use freshet_storage::errors::{unavailable, unreachable};
+use freshet_storage::errors::unavailable;
 use freshet_storage::head::digests::{DigestInfo, Digests};
 use freshet_storage::head::{Head, ReceiptsInfo};
 use freshet_storage::receipts::digest::{GAP, TRACE_BYTES, Trace, Traces, effect_in};
@@ -131,8 +131,7 @@ async fn store_digest(tenure: &Tenure) -> Result<Digests, Error> {
             let blocks = Block::split(info.first_block(), &body).expect("they were just encoded");
             blocks.into_iter().for_each(|(key, block)| context.cache.keep_block(key, block));
         }
-        bucket.put(&info.key(), body.into()).await.map_err(unreachable)?;
-        objects.push(info);
+        objects.push(context.bundles.store(bucket, info, body).await?);
     }
     Ok(Digests { objects, through, gap_until: gap_until.max(old_gap_until) })
 }
