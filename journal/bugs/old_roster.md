@@ -32,7 +32,7 @@ The floor may be lost too, or go back, or be that of a cluster that was adopted 
 After each, an owner answers only once it has read its own claim in the head. If it finds a successor's there, although its roster still shows it, that roster is old, and is distrusted.
 No floor stops a sound cluster: its owners find their claims, and the floor is replaced. All this only withholds answers or ends a tenure, as a crash would, so the models of ownership are unchanged.
 
-A node that was frozen with its clock has no blind spot, and answered until a peer's next ping. Now [it asks its peers](stale_query_during_inquiry.md) beside each read that is to serve as a proof.
+A node that was frozen with its clock has no blind spot, and answered until a peer's next ping. Now [it asks its peers](stale_query_during_inquiry.md) beside each read that is to serve as a proof. The test with a living peer failed without that.
 
 ### Why the rest stays
 
