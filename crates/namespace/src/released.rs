@@ -23,6 +23,7 @@ use crate::call::Call;
 use crate::context::Context;
 use crate::failure::{Failure, no_longer_owner};
 use crate::owner::part::Part;
+use crate::owner::spreader::need_spreading;
 use crate::replica::{Freshness, Replica, bind};
 use crate::state::{Documents, Live, State};
 
@@ -33,6 +34,11 @@ pub struct Released {
 }
 
 impl Released {
+    /// Whether this node can search `head` alone. Only an owner finds the holders of a spread namespace's parts.
+    pub fn fits(context: &Context, head: &Head) -> bool {
+        !need_spreading(context, head.segments().iter())
+    }
+
     /// Opens the closed `head`, and fetches what `request` will need until that is proved fresh. `is_current`
     /// says whether a read that was sent after the call came has found this very head, and a floor that agrees.
     pub async fn open(

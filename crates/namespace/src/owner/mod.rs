@@ -24,7 +24,7 @@ mod query;
 pub(crate) mod renewals;
 pub(crate) mod retention;
 pub(crate) mod saved_receipts;
-mod spreader;
+pub(crate) mod spreader;
 pub(crate) mod tenure;
 pub(crate) mod write;
 

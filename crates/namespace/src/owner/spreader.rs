@@ -15,6 +15,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
+use crate::context::Context;
 use crate::parts::holder::adopt;
 use crate::replica::Replica;
 use crate::spread::layout::{Layout, Placement};
@@ -87,13 +88,11 @@ impl Spreader {
     }
 
     fn is_outgrown(&self) -> bool {
-        let (replica, context) = (&self.replica, self.replica.context());
-        let capacity = context.capacity();
-        let load = replica.read(|state| {
+        let is_outgrown = self.replica.read(|state| {
             let segments = state.documents.snapshot().into_iter().flat_map(|it| it.segments());
-            segments.map(|(segment, _)| capacity.share(segment.info())).sum::<f64>()
+            need_spreading(self.replica.context(), segments.map(|(segment, _)| segment.info()))
         });
-        load.is_ok_and(|load| load > SPREAD_ABOVE) && can_spread(&context.cluster.view())
+        is_outgrown.unwrap_or(false)
     }
 
     /// For the query that has opened the namespace: other nodes may still have its segments cached.
@@ -150,6 +149,16 @@ impl Spreader {
 fn can_spread(view: &View) -> bool {
     let mut nodes = view.roster.members.iter().filter(|it| it.role == Role::Node && it.weight > 0);
     nodes.nth(1).is_some() && view.roster.all_have(FORMAT_6)
+}
+
+/// Whether they are too much for this node, and there are others to share them.
+pub(crate) fn need_spreading<'a>(
+    context: &Context,
+    segments: impl Iterator<Item = &'a SegmentInfo>,
+) -> bool {
+    let capacity = context.capacity();
+    let load: f64 = segments.map(|info| capacity.share(info)).sum();
+    load > SPREAD_ABOVE && can_spread(&context.cluster.view())
 }
 
 impl Rounds {

@@ -26,7 +26,9 @@ impl Registry {
         if !call.may_claim || self.follower(name).is_some() {
             return None;
         }
-        let (head, spares_claim) = self.released_heads.recall(name, self.context.host.now())?;
+        let remembered = self.released_heads.recall(name, self.context.host.now());
+        let (head, spares_claim) =
+            remembered.filter(|(head, _)| Released::fits(&self.context, head))?;
         let (confirm, mut confirmed) = mpsc::channel(1);
         let guess = Some(Guess { token: head.token, spares_claim, confirm });
         let intent = Intent { purpose, guess, ..Intent::existing(true) };
