@@ -173,6 +173,7 @@ fn an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_t
             Vec::from_iter(fleet.addresses().map(|it| fleet.world.refuse_roster_swaps(it)));
         let cut = fleet.world.sever(Place::Process(owner), Place::Processes);
         sleep(ms(5_000)).await;
+        let pause_before = fleet.cluster(router).unwrap().last_pause();
         let others = fleet.addresses().filter(|it| *it != owner);
         let freezes = Vec::from_iter(others.map(|it| fleet.computer(it).unwrap().freeze()));
         let write = upsert(client, [1], 7);
@@ -186,13 +187,10 @@ fn an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_t
         let attempts = join_all(routers.map(|it| client.send_abandoned(it, NAME, &write, None)));
         let (held, ()) = tokio::join!(attempts, meanwhile);
         assert_eq!(held, vec![Attempt::Refused(503); 5]);
-        // A router that learns of its freeze only while it holds the next write must refuse that too.
-        let last_pause = || fleet.cluster(router).unwrap().last_pause();
-        let (before, next) = (last_pause(), upsert(client, [2], 0));
-        match client.try_once(router, NAME, next.clone(), CALM_PATIENCE).await {
-            Attempt::Refused(503) if last_pause() != before => succeed(client, router, next).await,
-            attempt => assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}"),
-        }
+        // A pong that was held with it may yet show the router its freeze, and it then drops all that it holds.
+        let has_learned = || fleet.cluster(router).unwrap().last_pause() != pause_before;
+        fleet.world.wait_for(ms(100), has_learned).await;
+        succeed(client, router, upsert(client, [2], 0)).await;
     });
 }
 

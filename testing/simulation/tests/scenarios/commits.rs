@@ -49,7 +49,9 @@ fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_only_once_a_round_tri
             let attempt = client.attempt(owner, NAME, &change, None, ms(1_000)).await;
             assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
         };
+        let began = client.fleet.world.now();
         join_all((0..380).map(write)).await;
+        let round_trips = (client.fleet.world.now() - began).div_duration_f64(ROUND_TRIP) as usize;
         let requests = storage.take_requests();
         let count = |verb, key| {
             requests
@@ -60,6 +62,11 @@ fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_only_once_a_round_tri
         // An idle process reads the roster 50 times in those ten seconds.
         let counts = (count(Verb::Get, ROSTER_KEY), count(Verb::Put, "floors/tenant"));
         assert!(counts.0 <= 50 && counts.1 <= 80, "{counts:?}");
+        // Those include hedges, which at this even latency are sent at the very instant of the next swap.
+        let swaps = requests.iter().filter(|it| it.verb == Verb::Put && it.key == "floors/tenant");
+        let mut instants = Vec::from_iter(swaps.map(|it| it.at));
+        instants.dedup();
+        assert!(instants.len() <= round_trips + 1, "{instants:?}");
     });
 }
 

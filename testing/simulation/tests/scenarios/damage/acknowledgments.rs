@@ -332,7 +332,8 @@ fn waiting_entries_share_swaps_of_the_floor_and_the_log_stays_pipelined() {
         let puts = |part| {
             requests.iter().filter(|it| it.verb == Verb::Put && it.key.contains(part)).count()
         };
-        assert!(slowest < ms(900), "a turn and four round trips: {slowest:?}");
+        // A lone process has no sponsors, so it reads the roster before it raises the floor.
+        assert!(slowest < ms(860), "a turn and four round trips: {slowest:?}");
         assert!(puts(FIRST_KEY) >= 90 && puts(FLOOR) <= 45, "{} swaps", puts(FLOOR));
     });
 }
