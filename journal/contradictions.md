@@ -8,7 +8,7 @@ An independent reader found these 35 at `f7ab0146`. The ids are those of [the pr
 | 1 | Is a newer build's object damage? | S7 | No, it gets a 503 (`a_newer_head_is_refused_and_kept`). The alert's advice was wrong |
 | 2 | Which entry of `Fuzzy` applies | Q5 | The largest that is reached, by trial. The OpenAPI description was wrong |
 | 3 | `create_namespace` alone | W13 | A 400, by trial. The description was wrong |
-| 4 | Whose `deadline` a purge shows | D14 | **Open.** It leaves out a row that was both written and deleted in the unindexed log. Both sentences stand |
+| 4 | Whose `deadline` a purge shows | D14 | That of the oldest deleted row, [in the log too](bugs/deadline_omits_log.md) |
 | 5 | 202, 405, 408 and 431 | L2, Q25 | The description has them now, and says that a GET applies a deferred change. The table of errors has 431 |
 | 6 | Lifting a hold worked, but got a 500 | L2, CK2 | [Fixed](bugs/lifted_hold_gets_500.md): it gets a 200 |
 | 7 | Is recall held at the target? | Q20 | Yes, since every search aims for the highest one. The page on queries now says so |
@@ -24,7 +24,7 @@ An independent reader found these 35 at `f7ab0146`. The ids are those of [the pr
 | 17 | How long a key stops a repeat | W5, B4 | Five minutes, as the help and the description now say. **Open** for B4 and B17, which name no limit |
 | 18 | The key that `import --all` needs | T16, N20 | An admin key, if a namespace has a retention. The table of tools now says so |
 | 19 | Does an export keep `encryption`? | CK5 | Yes. The list of its settings lacked that |
-| 20 | Do deleted rows leave the backups within `--keep`? | BK12, BK9 | **Open** for a namespace that is carried forward. To drop it would destroy its only backup, which B26 forbids. The page now says so |
+| 20 | Do deleted rows leave the backups within `--keep`? | BK12, BK9 | **[Open](bugs/carried_backup_keeps_deleted_rows.md)** for a namespace that is carried forward. The page now says so |
 | 21 | Does `--keep` remove the newest backup? | BK10 | Never. The help now says so |
 | 22 | Is every 401 logged? | K18 | Beyond 100 a second they are counted in a `gap` line, as K18 says. The help and the table of levels now agree with it |
 | 23 | Does a branch take its own space? | N3, N14, N18 | A legal hold does after its call has returned. **Open** for N14: the hold of a damaged source gets no 500, since by N18 its call waits for no segment |

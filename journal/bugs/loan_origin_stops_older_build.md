@@ -2,6 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
+- **Found by:** a developer, in a review of the fields that are stored before `format-7` is on
 - **Test:** `a_loan_names_no_origin_until_format_7_is_on` in `testing/simulation/tests/scenarios/damage/deleting.rs`
 
 ## How it showed

@@ -2,8 +2,9 @@
 
 - **Status:** partly fixed
 - **Harm:** broken promise
-- **Test:** `no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge` in `testing/simulation/tests/scenarios/erasure.rs`
-- **Left:** A late PUT of a segment or of receipts, or of an earlier owner's log entry, can still bring purged rows back into the bucket until a sweep finds it. It must be later than `--grace`, and no query sees it. `no_segment_that_lands_late_brings_a_row_back_into_the_bucket_after_its_purge` is expected to fail.
+- **Found by:** an independent tester of the promises
+- **Test:** `no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge`, `nothing_that_a_killed_process_had_sent_lands_after_a_purge_is_done` in `testing/simulation/tests/scenarios/erasure.rs`
+- **Left:** A late PUT of a segment or of receipts, or of an earlier owner's log entry, can still bring purged rows back into the bucket until a sweep finds it. It must be over five minutes late (ten times `--grace`), as from a paused process, and no query sees it. `no_segment_that_lands_late_brings_a_row_back_into_the_bucket_after_its_purge` is expected to fail.
 
 ## How it showed
 
@@ -20,5 +21,17 @@ An entry's PUT lands only under an empty key. So the owner remembers the slots w
 seals them before it is done. The seals go once those PUTs are half a watch period old, which is 15 minutes by default.
 That costs two small PUTs for each such slot, and no waiting.
 
-A segment's PUT has no condition, so nothing can stop it. Only waiting those 15 minutes would help, after every hedged
-upload and every lost owner. That was not built, since most purges of a busy namespace would then take so long.
+Any other PUT that may still land has left a marker, or was this owner's own. A purge now gives those ten times
+`--grace` before its last listing: at least a minute, and at most half a watch period (`collect/late_puts.rs`).
+
+## What it costs
+
+A purge takes five minutes longer if, within about the last hour, its namespace has lost an owner or a job, or had a
+PUT hedged or unanswered. That goes for most busy namespaces. A retention keeps no past until the purge is done.
+
+## Why some is left
+
+No wait covers a request that may be delayed for ever, so only the store could refuse it. A PUT to an empty key is
+refused only while something lies there. So every slot that a log has ever used would have to keep its seals for ever,
+since a successor cannot know which of them had a second attempt. And a store's own copy of a segment is sent with no
+condition at all.

@@ -2,6 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
+- **Found by:** a tester of the fixes for memory (`f98ac018`)
 - **Test:** `a_large_entry_that_is_indexed_already_does_not_fill_a_small_successor` in `crates/freshet/tests/cluster/greedy/small.rs`; `the_end_of_an_entry_shows_its_own_claim_and_no_other` in `crates/storage/src/log/entry.rs`; `a_deletion_collects_an_entry_that_is_either_damaged_or_too_large_for_its_node` and `a_deletion_collects_an_entry_that_is_both_damaged_and_too_large` in `testing/simulation/tests/scenarios/damage/deleting.rs`
 
 ## How it showed

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_format::ObjectId;
 use freshet_model::{Error, LifeId, Properties, Schema, Size};
@@ -39,6 +40,12 @@ pub struct Description {
     /// An earlier build does not say.
     #[serde(default)]
     pub(crate) life: Option<LifeId>,
+    /// The source's own time to purge, if it was given one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) purge_within: Option<Duration>,
+    /// The stamp of the entry that created a past which is [undated](freshet_storage::head::past::UNDATED).
+    #[serde(skip)]
+    pub(crate) created_at: Option<i64>,
 }
 
 impl Description {
@@ -64,6 +71,8 @@ impl Description {
             schema,
             properties,
             life,
+            purge_within: purging.within,
+            created_at: None,
         })
     }
 

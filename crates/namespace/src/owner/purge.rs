@@ -3,8 +3,9 @@
 use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::{Error, Overview, PurgeChange, PurgeStatus, refuse};
-use freshet_storage::errors::{not_found, unavailable, unreachable};
+use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::{Aspect, Head};
+use freshet_storage::retention::kept_versions;
 use freshet_storage::retention::purging::wait_ms;
 
 use crate::failure::Failure;
@@ -13,7 +14,8 @@ use crate::settings::Settings;
 use crate::state::State;
 
 const KEEPS_VERSIONS: &str = "no purge is running, but deleted rows remain in the old versions that \
-    the bucket keeps: let those expire, or turn versioning off, delete them and restart the nodes";
+    the bucket keeps: let those expire, or turn versioning off, delete them, restart the nodes \
+    and delete the object `kept-versions`";
 
 /// Refuses a time that is over the operator's, or that sweeps could not keep to for a namespace that
 /// nobody owns.
@@ -63,7 +65,7 @@ pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeSt
 
 /// Whether the bucket keeps what a purge deletes.
 pub(crate) async fn can_never_finish(tenure: &Tenure) -> Result<bool, Error> {
-    tenure.context.bucket.keeps_versions().await.map_err(unreachable)
+    kept_versions::may_remain(&tenure.context.bucket).await
 }
 
 /// How purging stands after a change of it has been answered.
@@ -86,7 +88,9 @@ fn describe(tenure: &Tenure, head: &Head, with_hidden_rows: &[ObjectId]) -> Purg
     let (purging, Overview { deleted_at, purged_at, .. }) = (&head.purging, head.overview());
     let dates = purging.dates_of(with_hidden_rows, host.wall_time());
     let within = purging.within(settings.purge_within);
-    let oldest = dates.into_iter().map(|(_, since)| since).min();
+    let in_log = tenure.replica.read(State::hidden_in_log_since).ok().flatten();
+    let in_log = in_log.map(|since| since.min(host.wall_time()));
+    let oldest = dates.into_iter().map(|(_, since)| since).chain(in_log).min();
     let deadline = oldest
         .map(|since| since.saturating_add(wait_ms(within).saturating_mul(2)).max(host.wall_time()));
     PurgeStatus { within, deadline, is_purging: purging.request.is_some(), deleted_at, purged_at }

@@ -84,6 +84,44 @@ fn an_owner_that_vanishes_with_two_sponsors_holds_writes_up_until_an_operator_fe
 }
 
 #[test]
+fn one_of_three_processes_outlives_the_others_just_after_a_pause() {
+    let only_three = |plan: &mut Plan| {
+        sponsored(plan);
+        (plan.nodes, plan.indexers) = (3, 0);
+    };
+    tell(only_three, async |client| {
+        let (fleet, (mut group, _)) = (&client.fleet, owner_with(client, 2).await);
+        let survivor = group.pop().unwrap();
+        let paused = fleet.computer(survivor).unwrap().pause();
+        sleep(ms(5_000)).await;
+        drop(paused);
+        sleep(ms(500)).await;
+        fleet.settle().await;
+        sleep(ms(1_500)).await;
+        group.iter().for_each(|it| fleet.vanish(*it));
+        succeed(client, survivor, upsert(client, [1], 1)).await;
+    });
+}
+
+#[test]
+fn a_write_that_waits_only_for_an_operator_is_refused_at_once() {
+    tell(sponsored, async |client| {
+        let (fleet, (group, survivor)) = (&client.fleet, owner_with(client, 2).await);
+        group.iter().for_each(|it| fleet.vanish(*it));
+        sleep(LONG_ENOUGH).await;
+        let sent = fleet.world.now();
+        let attempt = client.try_once(survivor, NAME, upsert(client, [1], 1), CALM_PATIENCE).await;
+        let took = fleet.world.now() - sent;
+        assert!(attempt == Attempt::Refused(503) && took < ms(2_000), "{attempt:?} after {took:?}");
+        // The first query starts a follower.
+        client.try_once(survivor, NAME, READ, CALM_PATIENCE).await;
+        assert_ne!(client.try_once(survivor, NAME, READ, ms(3_000)).await, Attempt::Unknown);
+        fleet.world.fence_the_vanished().await;
+        succeed(client, survivor, upsert(client, [2], 2)).await;
+    });
+}
+
+#[test]
 fn a_cluster_that_is_replaced_without_evidence_waits_for_an_operator() {
     tell(sponsored, async |client| {
         let fleet = &client.fleet;

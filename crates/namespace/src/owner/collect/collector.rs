@@ -46,6 +46,8 @@ const MIN_PAUSE: Duration = Duration::from_millis(100);
 /// or more, no query lasts as long. The least time comes out of the minute that every deadline adds.
 const SPARED_ONE_IN: u32 = 10;
 const MIN_TIME_SPARED: Duration = Duration::from_secs(20);
+/// A hedged PUT could bring back a marker that was deleted sooner, and a sweep would then have to remove it.
+const MIN_MARKER_AGE: Duration = Duration::from_secs(1);
 
 /// Deletes what one owner has replaced or abandoned, and keeps its marker.
 pub struct Collector {
@@ -54,6 +56,10 @@ pub struct Collector {
     pub(super) doubt: Doubt,
     /// The slots of our epoch in which such a PUT may land, and until when.
     pub(super) doubted_slots: Mutex<BTreeMap<Position, Instant>>,
+    /// When an output last ended whose PUT may have been one of those.
+    pub(super) output_doubted_at: Mutex<Option<Instant>>,
+    /// The markers that the last purge waited for, and when each was first seen.
+    pub(super) markers_seen_at: Mutex<BTreeMap<ObjectId, Instant>>,
     ledger: Mutex<Ledger>,
     /// Held while the marker is written or given up.
     marking: AsyncMutex<()>,
@@ -64,6 +70,7 @@ pub struct Collector {
 #[derive(Default)]
 struct Ledger {
     marker: Option<ObjectId>,
+    marker_stays_until: Instant,
     /// With the time from which each may be deleted.
     garbage: BTreeSet<(Instant, Garbage)>,
     /// The segments among it that are overdue because of queries, with the time when that must end.
@@ -115,6 +122,8 @@ pub struct Output {
     part: Option<Part>,
     /// The markers that its indexer saved, and that need no sweep.
     markers: Vec<ObjectId>,
+    /// How often the collector's doubt had been raised when it was named.
+    doubts_before: u64,
 }
 
 impl Output {
@@ -137,6 +146,9 @@ impl Output {
 impl Drop for Output {
     fn drop(&mut self) {
         let (collector, context) = (&self.collector, &self.collector.tenure.context);
+        if collector.doubt.times_raised() != self.doubts_before {
+            *collector.output_doubted_at.lock() = Some(context.host.now());
+        }
         let markers = self.markers.drain(..).map(Garbage::Marker);
         let garbage = self.part.map(Garbage::Part).into_iter().chain(markers);
         collector.schedule(context.host.now() + context.settings.grace, garbage);
@@ -149,9 +161,19 @@ impl Collector {
     /// Starts the task that deletes garbage. It outlives the tenure, until none is left.
     pub(crate) fn start(tenure: Arc<Tenure>) -> Arc<Self> {
         let (doubt, doubted_slots, ledger, marking, changed) = Default::default();
+        let (output_doubted_at, markers_seen_at) = Default::default();
         let history = History::new(tenure.clone());
-        let collector =
-            Arc::new(Self { tenure, doubt, doubted_slots, ledger, marking, changed, history });
+        let collector = Arc::new(Self {
+            tenure,
+            doubt,
+            doubted_slots,
+            output_doubted_at,
+            markers_seen_at,
+            ledger,
+            marking,
+            changed,
+            history,
+        });
         collector.tenure.context.host.detach(run(collector.clone()));
         collector
     }
@@ -179,6 +201,19 @@ impl Collector {
 
     pub(super) fn open_outputs(&self) -> BTreeSet<ObjectId> {
         self.ledger.lock().open_outputs.clone()
+    }
+
+    /// Our own marker, and those of the indexers whose PUTs were all answered.
+    pub(super) fn markers_accounted_for(&self) -> BTreeSet<ObjectId> {
+        let Ledger { marker, garbage, offered_markers, .. } = &*self.ledger.lock();
+        let id =
+            |(_, it): &(_, Garbage)| if let Garbage::Marker(id) = it { Some(*id) } else { None };
+        garbage
+            .iter()
+            .filter_map(id)
+            .chain(offered_markers.iter().copied())
+            .chain(*marker)
+            .collect()
     }
 
     /// What is to be deleted once its grace period is over.
@@ -226,7 +261,8 @@ impl Collector {
         let applied = replica.read(State::end).unwrap_or(epoch.start());
         let id = claims.object_id(applied, context.host.token());
         self.ledger.lock().open_outputs.insert(id);
-        Output { collector: self.clone(), id, part: Some(kind(id)), markers: Vec::new() }
+        let (markers, doubts_before) = (Vec::new(), self.doubt.times_raised());
+        Output { collector: self.clone(), id, part: Some(kind(id)), markers, doubts_before }
     }
 
     /// A reason for the marker to stay, until it is dropped.
@@ -293,7 +329,9 @@ impl Collector {
         let _marking = self.marking.lock().await;
         if self.marker().is_none() {
             let marker = self.put_own_marker().await?;
-            self.ledger.lock().marker = Some(marker);
+            let mut ledger = self.ledger.lock();
+            ledger.marker = Some(marker);
+            ledger.marker_stays_until = self.tenure.context.host.now() + MIN_MARKER_AGE;
             self.changed.notify_one();
         }
         Ok(())
@@ -394,6 +432,13 @@ async fn run(collector: Arc<Collector>) {
                 due.min(host.now() + grace) + (grace / DELETIONS_PER_GRACE).max(MIN_PAUSE),
             )
             .await;
+            continue;
+        }
+        let stays_until = collector.ledger.lock().marker_stays_until;
+        if ending.is_none() && host.now() < stays_until {
+            let _ = host
+                .until(stays_until.min(host.now() + grace.max(MIN_PAUSE)), tenure.ended())
+                .await;
             continue;
         }
         if let Some((marker, purge_due)) = collector.take_needless_marker().await {

@@ -22,10 +22,11 @@ use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::{damaged, missing, read_twice_if_damaged, unreachable};
 use freshet_storage::features::{FORMAT_6, FORMAT_7};
 use freshet_storage::head::Contents;
+use freshet_storage::head::past::UNDATED;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::paths::{self, Part};
 use freshet_storage::retention::loan::Loan;
-use freshet_storage::retention::purging::{AT_ONCE, wait_ms};
+use freshet_storage::retention::purging::{date_without_delay, wait_ms};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::rewind::Source;
@@ -101,8 +102,17 @@ impl StagedCopy {
                 (None, undoes, Box::pin(rewind.describe(context, source)).await?)
             }
         };
-        let Description { mut schema, properties, segments, hidden, purge_times, folds, .. } =
-            description;
+        let Description {
+            mut schema,
+            properties,
+            segments,
+            hidden,
+            purge_times,
+            folds,
+            purge_within,
+            created_at,
+            ..
+        } = description;
         let encryption = choose_encryption(tenure, request, &schema.encryption).await?;
         Box::pin(note_staging(tenure, collector)).await?;
         let keeps_key = encryption == schema.encryption;
@@ -147,7 +157,8 @@ impl StagedCopy {
             Arc::make_mut(&mut schema).shards = request.shards;
         }
         // It gets its commit stamp when it is swapped in.
-        let contents = Contents { segments, ..Contents::created(schema, 0) };
+        let contents =
+            Contents { segments, ..Contents::created(schema, created_at.unwrap_or(UNDATED)) };
         let hidden = ready(hidden.renamed(|object| Some(rename(object))));
         let live = Live::open_from(hidden, context, name, &contents, Purpose::Write).await?;
         let size = size.unwrap_or(live.snapshot.size());
@@ -157,8 +168,10 @@ impl StagedCopy {
         // Each is dated so that the destination's own wait ends when the source's would have.
         let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
         let wait = wait_ms(within.map_or(ceiling, |own| own.min(ceiling)));
+        // A longer wait would also delay the rows' tombstones by more.
+        let longer_by = (wait - wait_ms(purge_within.unwrap_or(ceiling))).max(0);
         let date = |(segment, due): (_, i64)| {
-            (rename(segment), due.saturating_sub(wait).min(now).max(AT_ONCE))
+            (rename(segment), date_without_delay(due.saturating_sub(wait), longer_by).min(now))
         };
         let mut hidden_since = Vec::from_iter(purge_times.into_iter().map(date));
         let dirty =

@@ -9,18 +9,17 @@ use std::time::Duration;
 
 use freshet_host::{Instant, Task};
 use freshet_model::{Error, Name};
-use freshet_storage::errors::unavailable;
+use freshet_storage::errors::{report_damage, unavailable};
 use freshet_storage::head::{Aspect, Head};
 use freshet_storage::lineage::floor::{Floor, SavedFloor};
 use freshet_storage::position::{Epoch, Position};
 use tokio::sync::watch;
 
 use crate::context::Context;
+use crate::failure::unsettled;
 
 /// Between writes that nobody waits for.
 const SPACING: Duration = Duration::from_secs(1);
-/// Once a write has taken this long, acknowledgments wait for the floor. That bounds what can be lost unnoticed.
-const MAX_UNAWAITED: Duration = Duration::from_secs(1);
 /// After a write has failed, in spite of its own retries.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -48,17 +47,6 @@ pub(crate) struct FloorKeeper {
     first_gap: watch::Sender<Position>,
 }
 
-/// What the floor must have before an acknowledgment, besides the tenure's claim and the log that it inherited.
-#[derive(Clone, Copy)]
-pub(crate) enum Needed {
-    /// Every change of the contents and the settings.
-    Settings,
-    /// Every head that has been saved.
-    LatestHead,
-    /// Those, and every entry that has been stored.
-    Everything,
-}
-
 #[derive(Clone, Copy, Default)]
 struct Wanted {
     floor: Option<Floor>,
@@ -74,9 +62,8 @@ struct Wanted {
 struct Progress {
     saved: Option<Floor>,
     failures: u64,
-    /// When the first attempt began that has not been followed by a success.
-    raising_since: Option<Instant>,
     has_gone_back: bool,
+    is_overtaken: bool,
 }
 
 impl Progress {
@@ -86,11 +73,17 @@ impl Progress {
 }
 
 impl FloorKeeper {
-    /// Writes nothing until it is told of a head.
-    pub fn start(context: Arc<Context>, name: Name, epoch: Epoch, first: FirstFloor) -> Self {
+    /// Writes nothing until it is told of a head. For `inherited_end`, see [`SavedFloor::note_inherited_end`].
+    pub fn start(
+        context: Arc<Context>,
+        name: Name,
+        epoch: Epoch,
+        first: FirstFloor,
+        inherited_end: Option<Position>,
+    ) -> Self {
         let ((wanted, wishes), (report, progress)) =
             (watch::channel(Wanted::default()), watch::channel(Progress::default()));
-        context.host.detach(run(context.clone(), name, first, wishes, report));
+        context.host.detach(run(context.clone(), name, first, inherited_end, wishes, report));
         Self { context, wanted, progress, first_gap: watch::Sender::new(epoch.start()) }
     }
 
@@ -107,25 +100,6 @@ impl FloorKeeper {
     /// The last floor which it has saved.
     pub fn saved(&self) -> Option<Floor> {
         self.progress.borrow().saved
-    }
-
-    /// The tenure's last entry that is known to be stored, like all before it.
-    pub fn last_stored(&self) -> Option<Position> {
-        let gap = *self.first_gap.borrow();
-        gap.slot.0.checked_sub(1).map(|slot| gap.epoch.start().advance(slot))
-    }
-
-    /// Waits until the floor has what `needed` names and does not lag, or a write of it has failed.
-    pub async fn reach(&self, needed: Needed) -> Result<(), Error> {
-        let wanted = *self.wanted.borrow();
-        let revision = match needed {
-            Needed::Everything => return self.catch_up().await,
-            Needed::LatestHead => wanted.floor.map_or(0, |floor| floor.revision),
-            Needed::Settings => wanted.for_settings,
-        };
-        let since = self.progress.borrow().raising_since;
-        let lags = since.is_some_and(|since| self.context.host.now() >= since + MAX_UNAWAITED);
-        if lags || self.saved_revision() < Some(revision) { self.catch_up().await } else { Ok(()) }
     }
 
     /// `head` has been saved. Its `change` is not to be shown until the floor has reached it.
@@ -202,6 +176,19 @@ impl FloorKeeper {
         found.raise(&self.context.bucket, name, floor).await
     }
 
+    /// Whether a later owner's floor was met. That covers any entry of ours, even one that its claim missed.
+    pub fn is_overtaken(&self) -> bool {
+        self.progress.borrow().is_overtaken
+    }
+
+    /// Returns if the floor shows that the claim missed an entry. The tenure must then end, and the next
+    /// claim reports that.
+    pub async fn await_damage(&self) -> Error {
+        // Nothing else ends the task while this handle lives.
+        self.wanted.closed().await;
+        unsettled()
+    }
+
     /// See [`SavedFloor::raise_watching`].
     pub fn has_gone_back(&self) -> bool {
         self.progress.borrow().has_gone_back
@@ -212,26 +199,26 @@ async fn run(
     context: Arc<Context>,
     name: Name,
     first: FirstFloor,
+    inherited_end: Option<Position>,
     mut wishes: watch::Receiver<Wanted>,
     report: watch::Sender<Progress>,
 ) {
     let (Context { host, bucket, .. }, mut known) = (&*context, first.0.await);
+    known.note_inherited_end(inherited_end);
     loop {
         let progress = *report.borrow();
         let wanted = wishes.wait_for(|it| !progress.covers(it.floor)).await.map(|it| it.floor);
         let Ok(Some(floor)) = wanted else { return };
         let is_last = wishes.has_changed().is_err();
-        // Nobody waits for an attempt to begin.
-        report.send_if_modified(|it| {
-            it.raising_since.get_or_insert(host.now());
-            false
-        });
         let on_gone_back = || report.send_modify(|it| it.has_gone_back = true);
-        let is_saved =
-            Box::pin(known.raise_watching(bucket, &name, floor, on_gone_back)).await.is_ok();
+        let raised = Box::pin(known.raise_watching(bucket, &name, floor, on_gone_back)).await;
+        if let Err(error @ Error::Damaged(_)) = &raised {
+            return report_damage(&name, error);
+        }
+        let is_saved = raised.is_ok();
         report.send_modify(|it| {
-            it.raising_since.take_if(|_| is_saved);
             it.saved = if is_saved { Some(floor) } else { it.saved };
+            it.is_overtaken |= known.has_overtaken(floor);
             it.failures += u64::from(!is_saved);
         });
         if !is_saved {

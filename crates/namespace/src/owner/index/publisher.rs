@@ -371,7 +371,7 @@ impl Publisher {
             }
             (NewJob::Checkpoint, Some(snapshot)) => self.start_checkpoint(snapshot, state.end),
             (NewJob::FinishPurge, _) => {
-                let limit = tenure.context.settings.collect_within();
+                let limit = tenure.context.settings.collect_within() + collector.landing_time();
                 let collect =
                     async move { Ok(collector.collect_all().await.map(|()| Vec::new())?) };
                 self.merges.push(self.spawn(Replaces::PurgeRequest, limit, collect, Vec::new()));

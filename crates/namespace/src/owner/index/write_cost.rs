@@ -87,6 +87,7 @@ impl Namespace {
             may_add_vector: false,
             vectors: None,
             committed_at: now,
+            written_at: 0,
             receipts: [].into(),
         });
     }
