@@ -127,5 +127,5 @@ The noise is larger than any difference in queries. Why the newer build missed t
 | | `16252e47` | 20,017 | 0 | 7.3 | 51 | 336 | 2 | 18.8 |
 
 In each run the cores waited 279 to 854 s in all for the host, so noise again decides the queries. But only the newer builds
-miss writes, one or two of 240,000. A guess, by reading: the benchmark's first attempts have neither a key nor a count, so
-deleting one id twice gets the new 409.
+miss writes, one or two of 240,000. The benchmark's first attempts had neither a key nor a count, so deleting one id twice could get
+the new 409. They now have a count. On a namespace of 300 rows, that took the misses from 49 in 12,000 to none.

@@ -74,6 +74,7 @@ impl Changes<'_> {
     ) -> bool {
         body_bytes.is_some_and(|bytes| bytes <= MAX_CARRIED_BYTES as u64)
             && authorized.changes_state()
+            && authorized.token.is_none()
             && self.deferrals.is_allowed(&head.headers)
     }
 

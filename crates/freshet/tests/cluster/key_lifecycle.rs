@@ -236,6 +236,22 @@ async fn a_revoked_keys_clients_give_up_their_tenants_connections() {
 }
 
 #[tokio::test]
+async fn a_fetch_that_is_turned_away_gets_no_second_token() {
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access write --prefix a- --max-requests-per-second 1").await;
+    let sdk = tenants
+        .client(0, &key)
+        .with_header("prefer", "respond-async")
+        .with_header("x-stainless-lang", "python")
+        .with_header("x-stainless-retry-count", "0");
+    let deferred = sdk.delete("a-1").await.unwrap();
+    let address = deferred.headers["location"].to_str().unwrap().strip_prefix("../..").unwrap();
+    let fetch = async |_| sdk.get(address).await.unwrap().status;
+    let statuses = futures::future::join_all((0..20).map(fetch)).await;
+    assert!(statuses.contains(&429) && !statuses.contains(&202), "{statuses:?}");
+}
+
+#[tokio::test]
 async fn a_slow_key_does_not_use_up_its_tenants_faster_one() {
     let tenants = Tenants::start().await;
     let mint = async |rate: u32| {

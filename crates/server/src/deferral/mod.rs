@@ -22,6 +22,7 @@ mod token;
 
 use std::time::Duration;
 
+use freshet_bucket::Bucket;
 use freshet_cluster::{Cluster, FORMAT_5, FORMAT_6, FORMAT_7, Role, Service, Standing, Wire};
 use freshet_governor::{Governor, Tenant};
 use freshet_host::{Host, Instant};
@@ -56,13 +57,14 @@ pub(crate) enum Cause {
 /// One node's means to defer changes, and to take up those that any node has deferred.
 pub(crate) struct Deferrals {
     host: Host,
+    bucket: Bucket,
     cluster: Cluster,
     pub(crate) held: HeldBodies,
 }
 
 impl Deferrals {
-    pub(crate) fn new(host: Host, cluster: Cluster, memory: Governor) -> Self {
-        Self { held: HeldBodies::new(host.clone(), memory), host, cluster }
+    pub(crate) fn new(host: Host, bucket: Bucket, cluster: Cluster, memory: Governor) -> Self {
+        Self { held: HeldBodies::new(host.clone(), memory), host, bucket, cluster }
     }
 
     /// Any node may get a fetch, so nothing is deferred until all can read tokens.
@@ -129,6 +131,7 @@ impl Deferrals {
             key: identity::key_of_call(request).unwrap_or_else(random),
             operation: request.operation,
             issued_ms: self.host.wall_time(),
+            dated_ms: Some(self.bucket.time_of_day()),
             issuer: self.cluster.view().latest_me.zip(Some(self.host.now() - Instant::default())),
             is_start: false,
             waits: false,
@@ -172,7 +175,7 @@ impl Deferrals {
         fetch: &mut Request,
         token: &Token,
     ) -> Result<Duration, Reply> {
-        let age = token.age(&self.host, &self.cluster).await;
+        let age = token.age(&self.bucket, &self.cluster).await;
         fetch.is_token_old = age > token::OLD_AFTER;
         if fetch.is_token_old && !self.cluster.view().roster.all_have(FORMAT_6) {
             return Err(given_up("its address has expired"));

@@ -10,6 +10,7 @@ use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, Unb
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::Bytes;
+use freshet_bucket::Bucket;
 use freshet_cluster::{Cluster, Incarnation, Secret};
 use freshet_format::encoding;
 use freshet_governor::Tenant;
@@ -37,6 +38,9 @@ pub(crate) struct Token {
     pub(crate) operation: Operation,
     /// Since 1970.
     pub(crate) issued_ms: i64,
+    /// The same, by the bucket's time of day. Earlier builds did not say.
+    #[serde(default)]
+    pub(super) dated_ms: Option<i64>,
     /// The node that issued it, and that node's uptime then.
     #[serde(default)]
     pub(super) issuer: Option<(Incarnation, Duration)>,
@@ -112,14 +116,15 @@ impl Token {
         encoding::read(plain, &[]).ok()
     }
 
-    /// By its issuer's own monotonic clock. Only if that cannot be read do times of day count.
-    pub(super) async fn age(&self, host: &Host, cluster: &Cluster) -> Duration {
+    /// By its issuer's own monotonic clock. Only if that cannot be read does the bucket's time of day count.
+    pub(super) async fn age(&self, bucket: &Bucket, cluster: &Cluster) -> Duration {
         if let Some((node, issued)) = self.issuer
             && let Some(uptime) = cluster.uptime_of(node).await
         {
             return uptime.saturating_sub(issued);
         }
-        Duration::from_millis(host.wall_time().saturating_sub(self.issued_ms).max(0) as u64)
+        let issued_ms = self.dated_ms.unwrap_or(self.issued_ms);
+        Duration::from_millis(bucket.time_of_day().saturating_sub(issued_ms).max(0) as u64)
     }
 }
 

@@ -96,8 +96,12 @@ impl Node {
         let namespaces =
             Namespaces::start(host.clone(), bucket, cache, cluster.clone(), settings.namespaces);
         let limits = settings.limits;
-        let deferrals =
-            Arc::new(Deferrals::new(host.clone(), cluster.clone(), namespaces.memory().clone()));
+        let deferrals = Arc::new(Deferrals::new(
+            host.clone(),
+            namespaces.context().bucket.clone(),
+            cluster.clone(),
+            namespaces.memory().clone(),
+        ));
         let router = Arc::new(Router::new(Owner {
             host,
             cluster,

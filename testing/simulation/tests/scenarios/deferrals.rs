@@ -554,3 +554,25 @@ fn a_late_copy_of_a_first_attempt_that_was_refused_is_not_applied() {
         },
     );
 }
+
+#[test]
+fn a_token_ends_on_time_though_its_issuer_had_a_wrong_clock_and_is_gone() {
+    for error_ms in [800_000, -800_000] {
+        tell(
+            |_| {},
+            async |client| {
+                client.fleet.computer(0).unwrap().set_wall_error(error_ms);
+                change(client, upsert(client, [1], 0)).await;
+                let location = location(delete(client, "python", 0).await);
+                client.fleet.stop(0).await;
+                assert_eq!((fetch(client, 1, &location).await, ids(client).await), (200, None));
+                change(client, upsert(client, [2], 0)).await;
+                sleep(ms(400_000)).await;
+                assert_eq!(
+                    (fetch(client, 1, &location).await, ids(client).await),
+                    (503, Some(vec![2]))
+                );
+            },
+        );
+    }
+}
