@@ -14,7 +14,6 @@ The testers and reviewers that these pages mention were language models.
 - [The headline's slowest queries and writes](tail-latency.md)
 - [The headline's last tenth: cold caches](cold-caches.md)
 - [Every bug since `2dae3d4`](bugs/README.md), and [earlier bugs found by the checks](bugs.md)
-- [Bugs that have been reported, and have no file yet](reported-bugs.md)
 - [The cases that first showed the bugs, run together](first-cases.md)
 - [Tests that were changed](changed-tests.md)
 - [Where the documents contradicted each other](contradictions.md)

@@ -15,13 +15,13 @@ An independent reader found these 35 at `f7ab0146`. The ids are those of [the pr
 | 8 | Pages by `offset`, across nodes and indexing | Q28, Q45 | They fit whatever is cached, but not across a new index, which replicas take up at different times. Both pages now name indexing. A new test bounds what is then missed |
 | 9 | Does any ranking return `min(limit, matches)` rows? | Q2 | A row that scores 0, or lacks the vector, is no match. The guarantees now say so |
 | 10 | Round trips of a first query | F23 | **Open.** It takes one more than F23 promises on any node but its last, as the README now says. That is a matter of speed alone |
-| 11 | Round trips of a write | W32, W33 | One, to an open namespace on a node with sponsors, as those promises say. The README's sentence needs the same conditions |
+| 11 | Round trips of a write | W32, W33 | Two, since it [waits for the floor](bugs/lost_last_entry.md) |
 | 12 | Rolling back before a feature is on | R3, S6 | **Open.** Once every process is upgraded, text indexes are rebuilt though no feature is on, and an older node answers 409 on them. Waiting for the feature would not be enough, since every fold writes the new kind too. `adopt --force` turns every feature on only if it cannot read the roster |
 | 13 | Can all that was stored be brought along? | R2, R6 | Yes, but the first format only by an export, as the changelog's last section says. Nothing changed |
 | 14 | What needs `format-6` on | R3, R5 | Queries across namespaces and spreading need only that every member has it. The page on upgrading now says so |
 | 15 | Times with no unit | T24 | Settled earlier: the example gives every time a unit |
 | 16 | 15 minutes to undelete | N17, D3 | An overdue purge no longer shortens them (`an_overdue_purge_does_not_shorten_the_time_to_undelete`). An operator's short `--purge-within` does, so they are now called the default. They are the least that the rows stay, and D3 gives the most |
-| 17 | How long a key stops a repeat | W5, B4 | Five minutes, as the help and the description now say. **Open** for B4 and B17, which name no limit |
+| 17 | How long a key stops a repeat | W5, B4 | [A day](bugs/upload_outlasts_receipts.md), as the help and the description say. **Open** for B4 and B17, which name no limit |
 | 18 | The key that `import --all` needs | T16, N20 | An admin key, if a namespace has a retention. The table of tools now says so |
 | 19 | Does an export keep `encryption`? | CK5 | Yes. The list of its settings lacked that |
 | 20 | Do deleted rows leave the backups within `--keep`? | BK12, BK9 | **[Open](bugs/carried_backup_keeps_deleted_rows.md)** for a namespace that is carried forward. The page now says so |

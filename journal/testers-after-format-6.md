@@ -1,7 +1,7 @@
 # Independent testers after `format-6`
 
 Each tester had a built program, the promises and the known bugs, and wrote no fix. All ran on one busy machine. Their
-finds have files in [bugs](bugs/README.md), or [reports](reported-bugs.md).
+finds have files in [bugs](bugs/README.md).
 
 ## Records checked against the promises
 

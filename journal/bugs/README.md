@@ -4,55 +4,60 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
+There are 617: 17 open, 23 partly fixed, 576 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
-| [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | partly fixed | lost data | A node whose endpoint came to lead to a copy of the bucket lost writes, and stayed stale |
-| [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entry went unreported, even by `verify` |
+| [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | partly fixed | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
+| [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
 | [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
 | [refused_twin_is_applied](refused_twin_is_applied.md) | partly fixed | lost data | Behind a proxy, the late twin of a refused change with neither header could be applied |
 | [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [cursor_skips_row](cursor_skips_row.md) | open | wrong answer | A row that `ANN` misses on its page comes on no later one |
+| [curve_hides_overflow](curve_hides_overflow.md) | partly fixed | wrong answer | An overflow under `Saturate` or `Decay` gave a wrong score with a 200 |
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
 | [offset_pages_shift](offset_pages_shift.md) | open | wrong answer | `ANN` pages by `offset` can repeat or skip a row with no write |
-| [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
+| [old_roster](old_roster.md) | partly fixed | wrong answer | A frozen node that reaches no peer answers from old state if the roster and its floor are both put back |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
-| [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries until a peer has told it |
+| [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries while it reaches no peer |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
-| [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | partly fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
+| [purge_is_blind](purge_is_blind.md) | partly fixed | security | A purge is said to be done beside copies that Freshet cannot see |
+| [fanout_kills_all](fanout_kills_all.md) | open | crash or hang | A query across namespaces that could crash a node would crash them all |
+| [insisting_client_kills](insisting_client_kills.md) | open | crash or hang | A client that never stops resending a deadly request keeps killing nodes |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
 | [misled_pair_stops_sound_node](misled_pair_stops_sound_node.md) | open | lost service | Two nodes on a copy of the bucket stop the one that is still on the original |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
-| [slow_namespace_refuses_other_searches](slow_namespace_refuses_other_searches.md) | partly fixed | lost service | Stuck namespaces can get their key's other queries across namespaces refused |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
-| [survivor_waits_out_back_off](survivor_waits_out_back_off.md) | partly fixed | lost service | When the winner of a split died, the loser waited out its longest back-off |
-| [throttled_tenant_stalls_others](throttled_tenant_stalls_others.md) | open | lost service | One tenant's throttled objects stall every other tenant's writes |
-| [two_losses_after_a_restart](two_losses_after_a_restart.md) | partly fixed | lost service | Two losses just after a restart or a pause needed an operator |
+| [two_losses_after_a_restart](two_losses_after_a_restart.md) | partly fixed | lost service | Two losses just after the survivor has rejoined across a split need an operator |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
+| [carried_backup_keeps_deleted_rows](carried_backup_keeps_deleted_rows.md) | open | broken promise | A namespace that backups carry forward keeps its deleted rows there |
 | [deleted_rows_still_fill_quota](deleted_rows_still_fill_quota.md) | partly fixed | broken promise | Deleted rows filled a quota, and can still be billed |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
+| [limits_overshot](limits_overshot.md) | partly fixed | broken promise | Limits on namespaces can be overshot |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
 | [purge_done_before_late_put](purge_done_before_late_put.md) | partly fixed | broken promise | A PUT that timed out can land after a purge is done |
 | [purges_take_longer](purges_take_longer.md) | open | broken promise | The deadline for purging was lengthened, and gained exceptions |
 | [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
+| [restart_slows_a_query](restart_slows_a_query.md) | open | broken promise | With sponsors, a query now and then takes over 90 ms in a rolling restart |
+| [restarts_stop_sweeps](restarts_stop_sweeps.md) | open | broken promise | Nothing is collected while no node lasts for a grace period |
 | [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | open | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
-| [split_gives_ids_two_types](split_gives_ids_two_types.md) | open | broken promise | `--namespace-column` gave new namespaces another type of id or vector |
 | [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
 | [ack_after_rollback](ack_after_rollback.md) | fixed | lost data | An owner went on acknowledging writes after its namespace had been rolled back |
 | [adopt_turns_features_off](adopt_turns_features_off.md) | fixed | lost data | The repair of an old roster turned features off, and so undo |
 | [async_delete_applied_twice](async_delete_applied_twice.md) | fixed | lost data | One deletion by the asynchronous Python SDK took effect twice, and erased acknowledged writes |
+| [backup_believes_false_seal](backup_believes_false_seal.md) | fixed | lost data | A backup took a seal for the end of the log, though a later entry showed it to be false |
 | [backup_takes_damaged_log_for_whole](backup_takes_damaged_log_for_whole.md) | fixed | lost data | A backup took a damaged log for a whole one |
 | [busy_minute_loses_usage](busy_minute_loses_usage.md) | fixed | lost data | A busy minute lost usage |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
 | [cancelled_restore_pins_old_backup](cancelled_restore_pins_old_backup.md) | fixed | lost data | A restore that was cancelled made a later one bring back an old backup |
 | [clock_ends_undelete](clock_ends_undelete.md) | fixed | lost data | One node's wrong time of day ended the time to undelete |
+| [clock_expires_readers_note](clock_expires_readers_note.md) | fixed | lost data | A wrong clock let a backup remove what a restore was reading |
 | [codes_in_a_list_become_floats](codes_in_a_list_become_floats.md) | fixed | lost data | Codes in PostgreSQL's array became floats |
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
 | [condition_of_another_kind](condition_of_another_kind.md) | fixed | lost data | A condition of the wrong kind was ignored |
@@ -70,10 +75,13 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [entries_behind_a_copys_seal](entries_behind_a_copys_seal.md) | fixed | lost data | The head and floor of a copy that was made under our owner got that owner's later entries collected |
 | [entry_over_4_gib](entry_over_4_gib.md) | fixed | lost data | With a backlog limit over 4 GiB, an acknowledged write could never be read back |
 | [erase_takes_inner_tenant](erase_takes_inner_tenant.md) | fixed | lost data | Erasing a tenant also erased one whose prefix lay within its own |
+| [erase_takes_tenant_that_once_read](erase_takes_tenant_that_once_read.md) | fixed | lost data | An erasure guessed whose an inner prefix was, and took or left the wrong rows |
 | [failed_import_claims_any_namespace](failed_import_claims_any_namespace.md) | fixed | lost data | After a run that wrote nothing, `import --all` overwrote a live namespace |
 | [failed_restore_pins_old_backup](failed_restore_pins_old_backup.md) | fixed | lost data | A restore that had failed made a later one bring back an old backup |
+| [fast_clock_revives_token](fast_clock_revives_token.md) | fixed | lost data | A deferred deletion took a second namespace, if its issuer's clock was fast |
 | [feature_is_on_before_nodes_know](feature_is_on_before_nodes_know.md) | fixed | lost data | A deletion just after `format-6` was turned on could not be undone |
 | [folder_is_not_synced](folder_is_not_synced.md) | fixed | lost data | A backup or an erasure in a folder reported success before it was durable |
+| [folder_lock_on_nfs](folder_lock_on_nfs.md) | fixed | lost data | On NFS, a folder's conditional writes excluded only one machine's commands |
 | [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
 | [frozen_router](frozen_router.md) | fixed | lost data | A frozen node passed on the write that it held, which undid later acknowledged writes |
 | [frozen_while_joining](frozen_while_joining.md) | fixed | lost data | A node that was frozen while it joined passed on a write that it held, which undid a later delete |
@@ -138,11 +146,14 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [source_forgets_running_copy](source_forgets_running_copy.md) | fixed | lost data | A change of the destination's settings made the source forget a running copy |
 | [spurious_404](spurious_404.md) | fixed | lost data | After one false 404 for a head, a delete got a 200 and deleted nothing |
 | [started_copy_has_no_snapshot](started_copy_has_no_snapshot.md) | fixed | lost data | Deleting the source just after `start_copy_from` left neither namespace |
+| [stop_word_prefix_deletes_its_rows](stop_word_prefix_deletes_its_rows.md) | fixed | lost data | A write under `Not` of a prefix took the rows in which that began a stop word |
 | [stopped_export_passes_for_whole](stopped_export_passes_for_whole.md) | fixed | lost data | An export that was interrupted imported as if it were whole |
 | [successor_keeps_no_past](successor_keeps_no_past.md) | fixed | lost data | After a deletion during a purge, the next namespace of that name kept no past |
+| [sweep_aborts_restore](sweep_aborts_restore.md) | fixed | lost data | A sweep aborted a running restore's uploads |
 | [tsv_quotes_still_swallow_rows](tsv_quotes_still_swallow_rows.md) | fixed | lost data | Quotation marks made one row of several, in three more kinds of file |
 | [tsv_quotes_swallow_rows](tsv_quotes_swallow_rows.md) | fixed | lost data | Quotation marks in a TSV file swallowed rows |
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
+| [twin_refused_by_key_is_applied](twin_refused_by_key_is_applied.md) | fixed | lost data | After a call had ended with a 424, its late first attempt undid a later write |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
 | [upgrade_applies_runtime_copy](upgrade_applies_runtime_copy.md) | fixed | lost data | In an upgrade, a new node applied Bun's copy of a write that an old node had applied |
 | [upgraded_node_passes_row_delete_to_old_owner](upgraded_node_passes_row_delete_to_old_owner.md) | fixed | lost data | During an upgrade, a DELETE that named rows still deleted the namespace |
@@ -156,14 +167,17 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [backup_misses_spare_behind_seals](backup_misses_spare_behind_seals.md) | fixed | wrong answer | Two more readers of the log missed an entry's spare key |
 | [backup_mixes_two_instants](backup_mixes_two_instants.md) | fixed | wrong answer | A backup had a write, but not a setting that was made before it |
 | [backup_tools_accept_a_mistyped_name](backup_tools_accept_a_mistyped_name.md) | fixed | wrong answer | A name that matched nothing was a success |
+| [blank_line_shifts_numbered_rows](blank_line_shifts_numbered_rows.md) | fixed | wrong answer | A null in a CSV file of one column shifted the ids of all later rows |
 | [busy_node](busy_node.md) | fixed | wrong answer | A busy node gave a new namespace a reduced effort |
 | [changed_queries](changed_queries.md) | fixed | wrong answer | After the queries changed, the next ones got the old ones' effort |
 | [copy_of_refused_deferral_is_applied](copy_of_refused_deferral_is_applied.md) | fixed | wrong answer | A late copy of a deferred call was applied after that call had been refused |
 | [copy_onto_itself](copy_onto_itself.md) | fixed | wrong answer | A namespace that was copied onto itself got back rows that were deleted meanwhile |
 | [creation_stamp_moves](creation_stamp_moves.md) | fixed | wrong answer | A takeover just after a creation moved `created_at`, and `as_of` refused the first state |
 | [csv_list_of_codes_becomes_floats](csv_list_of_codes_becomes_floats.md) | fixed | wrong answer | DuckDB's list of strings `[1.10, 3.20]` was imported as floats |
+| [csv_list_of_codes_still_changes](csv_list_of_codes_still_changes.md) | fixed | wrong answer | A CSV list of codes such as `[008.45]` or `[12E3]` became floats |
 | [damaged_seal_lists_a_name](damaged_seal_lists_a_name.md) | fixed | wrong answer | A damaged seal made the list call show a namespace that never existed |
 | [datetime_in_filter](datetime_in_filter.md) | refuted | wrong answer | A time in a filter is cut to milliseconds, so `Lt` of `00:00:00.0005` leaves out a row at `00:00:00` |
+| [deadline_omits_log](deadline_omits_log.md) | fixed | wrong answer | A purge's `deadline` was null while the log held a deleted row |
 | [decay_of_null](decay_of_null.md) | fixed | wrong answer | Under `Decay` of a sum or a maximum, a row that lacked the attribute came first |
 | [deleted_at_survives_a_rollback](deleted_at_survives_a_rollback.md) | fixed | wrong answer | After a rollback, `deleted_at` was that of an earlier deletion |
 | [delta_folder_brings_back_deleted_rows](delta_folder_brings_back_deleted_rows.md) | fixed | wrong answer | A Delta table's deleted rows were imported |
@@ -189,14 +203,17 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [huge_distances](huge_distances.md) | fixed | wrong answer | A distance beyond the range of a 32-bit float was shown as another number |
 | [hyphenated_word_in_no_fragment](hyphenated_word_in_no_fragment.md) | fixed | wrong answer | A word that a line's end divided had no highlight, and was in no sentence |
 | [import_all_keeps_deleted_rows](import_all_keeps_deleted_rows.md) | fixed | wrong answer | After a rehearsal, a move kept rows that had been deleted since |
+| [import_loses_range_index](import_loses_range_index.md) | fixed | wrong answer | A Parquet import lost a column that pandas kept as a range |
 | [import_misreads](import_misreads.md) | fixed | wrong answer | An import misread durations, pandas' default JSON and an emptied namespace |
 | [import_misreads_ordinary_files](import_misreads_ordinary_files.md) | fixed | wrong answer | `freshet import` gave ordinary files wrong types, and reported success |
+| [import_mixes_periods](import_mixes_periods.md) | fixed | wrong answer | Periods of pandas were imported as bare counts, even in different units |
 | [import_resend_passes_the_gap](import_resend_passes_the_gap.md) | fixed | wrong answer | An import's resend created a namespace again that had been deleted as a repair |
 | [import_splits_a_batch_in_doubt](import_splits_a_batch_in_doubt.md) | fixed | wrong answer | An import split a batch that had already been applied, and a deleted row came back |
 | [import_takes_guid_for_array](import_takes_guid_for_array.md) | fixed | wrong answer | An import took a word in braces for an array |
 | [initials_across_a_line_break](initials_across_a_line_break.md) | fixed | wrong answer | Under the legal tokenizer, a citation that wrapped between two initials was not found |
 | [initials_after_single_quote](initials_after_single_quote.md) | fixed | wrong answer | Under the legal tokenizer, initials after an opening single quote were not found |
 | [initials_by_case](initials_by_case.md) | fixed | wrong answer | The legal tokenizer joined two letters before any capitalised word, so a phrase could miss its own text |
+| [json_import_rounds_decimals](json_import_rounds_decimals.md) | fixed | wrong answer | An import of JSON rounded long decimals silently |
 | [large_integer](large_integer.md) | fixed | wrong answer | A float attribute rounded large integers |
 | [legal_misses_listed_spellings](legal_misses_listed_spellings.md) | fixed | wrong answer | The `legal` tokenizer missed four kinds of spelling that it promises |
 | [lifted_hold_gets_500](lifted_hold_gets_500.md) | fixed | wrong answer | Lifting the hold of a damaged or revoked namespace worked, but got a 500 |
@@ -235,14 +252,18 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [prefix_longer_than_stem](prefix_longer_than_stem.md) | fixed | wrong answer | Under stemming, a prefix that was longer than the stem found nothing |
 | [probe_ends_too_soon](probe_ends_too_soon.md) | fixed | wrong answer | A follower took a false 404, or a lost entry beside an old floor, for the end of the log |
 | [readings_stop_silently](readings_stop_silently.md) | fixed | wrong answer | Under `legal`, spaced initials are not found after very many others |
+| [refused_copy_revives_source](refused_copy_revives_source.md) | fixed | wrong answer | After a refused copy, another one got the rows of a deleted source |
 | [resend_after_lost_reply](resend_after_lost_reply.md) | fixed | wrong answer | One lost reply let an official SDK's resend bring a deleted row back |
 | [resend_over_quota](resend_over_quota.md) | fixed | wrong answer | The resend of an applied write got a 403 at its key's quota, which says that nothing was applied |
 | [restore_hides_branch_from_prefix](restore_hides_branch_from_prefix.md) | fixed | wrong answer | Before `format-7`, a restore made a written branch pass for a hold |
+| [restore_passes_over_changed_copy](restore_passes_over_changed_copy.md) | fixed | wrong answer | A restore over a changed copy restored nothing, and exited with 0 |
 | [restored_hold_is_searched](restored_hold_is_searched.md) | fixed | wrong answer | A search by prefix showed the rows of a restored hold |
 | [restored_namespace_is_not_listed](restored_namespace_is_not_listed.md) | fixed | wrong answer | Listings left out a restored namespace |
+| [revoked_log_is_never_digested](revoked_log_is_never_digested.md) | fixed | wrong answer | A resend was applied again after five minutes, if a deletion could not keep its receipt |
 | [revoked_past_is_called_damage](revoked_past_is_called_damage.md) | fixed | wrong answer | A refused key in the log was taken for damage |
 | [revoked_rows_still_come_back](revoked_rows_still_come_back.md) | fixed | wrong answer | A late attempt with no key brought back a namespace that was deleted under a revoked key |
 | [rotation](rotation.md) | fixed | wrong answer | At some lengths of vector no effort was enough, and the reported recall was false |
+| [rotation_hides_inherited_namespaces](rotation_hides_inherited_namespaces.md) | fixed | wrong answer | A handover of a prefix did not hold for the old tenant's longer prefixes |
 | [same_word_other_token](same_word_other_token.md) | fixed | wrong answer | Keyword search missed words that a reader could see |
 | [score_rounding](score_rounding.md) | fixed | wrong answer | Scores were rounded to 32 bits before rows were ranked, so times a second apart came in the wrong order |
 | [scores_at_the_cap](scores_at_the_cap.md) | fixed | wrong answer | A sum that only rounded to the greatest score ranked above greater sums that were cut to it |
@@ -271,7 +292,9 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [two_initials_before_a_word](two_initials_before_a_word.md) | fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [typeset_signs](typeset_signs.md) | fixed | wrong answer | Under `legal`, `®`, `№` and `œ` hid a phrase |
 | [unlisted_head](unlisted_head.md) | fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
+| [unloaded_log_loses_its_date](unloaded_log_loses_its_date.md) | fixed | wrong answer | A namespace that had only a log, and was deleted unloaded, lost its `created_at` and its past |
 | [usage_counts_twice](usage_counts_twice.md) | fixed | wrong answer | A write whose resend was also answered counted twice in the usage |
+| [usage_misses_folded_rows](usage_misses_folded_rows.md) | fixed | wrong answer | A listing with sizes left out rows that had just been indexed |
 | [verify_beside_a_copy](verify_beside_a_copy.md) | fixed | wrong answer | `freshet verify` can call a sound namespace damaged if a copy fills it meanwhile |
 | [verify_passes_damage](verify_passes_damage.md) | fixed | wrong answer | `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served |
 | [versus_joined_to_initials](versus_joined_to_initials.md) | fixed | wrong answer | The legal tokenizer joined the `v.` of a caption to the initials before it |
@@ -299,6 +322,7 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [prefix_opens_at_restart](prefix_opens_at_restart.md) | fixed | security | A restart let `acme-` read `acme-labs-` |
 | [prefix_search_reads_holds](prefix_search_reads_holds.md) | fixed | security | A search by prefix showed the rows of legal holds |
 | [prefix_still_reads_some_holds](prefix_still_reads_some_holds.md) | fixed | security | A search by prefix still showed the rows of some holds |
+| [reader_keeps_departed_prefix_open](reader_keeps_departed_prefix_open.md) | fixed | security | A read key kept a departed tenant's prefix open to newcomers |
 | [refusal_is_stored_without_key](refusal_is_stored_without_key.md) | fixed | security | A refused first write's value was stored without the customer's key |
 | [rename_opens_inner_tenant](rename_opens_inner_tenant.md) | fixed | security | Handing a prefix over opened other tenants, and some passed unasked |
 | [resumed_restore_keeps_old_key](resumed_restore_keeps_old_key.md) | fixed | security | A resumed restore left segments under the old key |
@@ -311,6 +335,7 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
 | [tools_key_becomes_admin_key](tools_key_becomes_admin_key.md) | fixed | security | A client's key that was left in a shell became a node's admin key |
 | [unlisted_name_is_not_erased](unlisted_name_is_not_erased.md) | fixed | security | On SeaweedFS, a purge or an erasure of `docs.versions` left its rows |
+| [woken_node_serves_revoked_rows](woken_node_serves_revoked_rows.md) | fixed | security | A node that woke from a pause answered a query under a revoked key |
 | [abandoned_reads_stay](abandoned_reads_stay.md) | fixed | crash or hang | What an indexer's abandoned job had read stayed in memory beside the next job's |
 | [arriving_messages_fill_memory](arriving_messages_fill_memory.md) | fixed | crash or hang | Bodies that several routers forwarded at once killed their owner |
 | [azure_branches_fill_memory](azure_branches_fill_memory.md) | fixed | crash or hang | On Azure, one key's branches took the node past its memory |
@@ -343,6 +368,7 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [one_write_poisons](one_write_poisons.md) | fixed | crash or hang | One write within every limit left a namespace that killed each node that opened it |
 | [order_by_long_strings](order_by_long_strings.md) | fixed | crash or hang | One query that ordered by long strings killed a node |
 | [pinned_blocks_fill_memory](pinned_blocks_fill_memory.md) | fixed | crash or hang | Cold vector searches killed a node with the blocks and records that they fetched |
+| [restore_overruns_memory](restore_overruns_memory.md) | fixed | crash or hang | A restore's folds overran `--memory` |
 | [roster_writer_spins](roster_writer_spins.md) | fixed | crash or hang | A node kept proposing sponsors that the roster could not take, without a pause |
 | [scattered_ids_fill_memory](scattered_ids_fill_memory.md) | fixed | crash or hang | A small write with scattered ids killed the owner of a large namespace, after it was logged |
 | [scattered_reads_fill_memory](scattered_reads_fill_memory.md) | fixed | crash or hang | Several keys that read long vectors from the bucket killed a small node |
@@ -377,9 +403,13 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [damaged_record_hides_the_rest](damaged_record_hides_the_rest.md) | fixed | lost service | One damaged object hid the rest of the audit log, and all usage |
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
 | [delete_refused_over_quota](delete_refused_over_quota.md) | fixed | lost service | A key over its `max_namespace_bytes` could not delete rows if its write also had an empty list of upserts |
+| [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [deletion_refused_for_long](deletion_refused_for_long.md) | fixed | lost service | A damaged namespace could not be deleted for far more than five minutes while listings failed |
 | [dev_with_fewer_nodes](dev_with_fewer_nodes.md) | fixed | lost service | After a reboot, `freshet dev` with fewer nodes took no writes to most namespaces |
 | [entry_beside_seal](entry_beside_seal.md) | fixed | lost service | The loss of an unacknowledged entry that had a seal beside it made its namespace answer 500 |
+| [erase_counts_a_429](erase_counts_a_429.md) | fixed | lost service | `freshet erase` took a 429 for an attempt that may have been applied |
+| [erase_waits_for_itself](erase_waits_for_itself.md) | fixed | lost service | `erase` waited for a lifted hold that it had yet to purge |
+| [eviction_handed_to_suspect](eviction_handed_to_suspect.md) | fixed | lost service | A lone node could win a split, because the others asked it to evict itself |
 | [expired_token_waits](expired_token_waits.md) | fixed | lost service | An expired session token did not stop a process at its start |
 | [export_never_ends_on_a_slow_link](export_never_ends_on_a_slow_link.md) | fixed | lost service | An export, or an import, could never finish over a slow link |
 | [failing_key_never_gives_424](failing_key_never_gives_424.md) | fixed | lost service | A key that the store refused with a 503 gave no 424, and its namespace could not be deleted |
@@ -445,6 +475,7 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [plain_no_op_is_held_in_an_outage](plain_no_op_is_held_in_an_outage.md) | fixed | lost service | In an outage, a write with neither header that changed nothing was held until its deadline |
 | [prefix_queries_refuse_writes](prefix_queries_refuse_writes.md) | fixed | lost service | Searches by prefix got their key's writes refused |
 | [probe_ignores_memory](probe_ignores_memory.md) | fixed | lost service | A follower's probe downloaded large entries without asking for memory |
+| [probe_loses_its_turn](probe_loses_its_turn.md) | fixed | lost service | A follower lost its place in the queue for probes |
 | [pulse_hides_failing_log](pulse_hides_failing_log.md) | fixed | lost service | A node whose small requests to the bucket succeeded never gave way, though its log could not be written |
 | [purge_waits_for_receipts](purge_waits_for_receipts.md) | fixed | lost service | A purge on request took over five minutes whenever a keyed write had returned ids |
 | [r2_purge_never_ends](r2_purge_never_ends.md) | fixed | lost service | On R2, every purge would end in a 400 |
@@ -472,19 +503,25 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
 | [sleeper_loses_its_pulse](sleeper_loses_its_pulse.md) | fixed | lost service | A node that was away for hours never served again if no peer was left |
 | [slow_key_starves_its_tenant](slow_key_starves_its_tenant.md) | fixed | lost service | A key with a low rate stopped its tenant's other keys |
+| [slow_namespace_refuses_other_searches](slow_namespace_refuses_other_searches.md) | fixed | lost service | Stuck namespaces got their key's other queries across namespaces refused |
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
+| [slow_store_fails_large_deletion](slow_store_fails_large_deletion.md) | fixed | lost service | A store that was slow to delete failed every large deletion |
 | [small_node_keeps_backlog](small_node_keeps_backlog.md) | fixed | lost service | A node that was too small for a backlog kept its namespace from a larger node |
+| [small_node_opens_slowly](small_node_opens_slowly.md) | fixed | lost service | A small node took up to 50 s to take a namespace over |
 | [small_port_fails_handover](small_port_fails_handover.md) | fixed | lost service | A small node closes connections while a handover holds writes at the reference rate |
 | [sponsors_across_a_split](sponsors_across_a_split.md) | fixed | lost service | The two nodes that won a split kept taking sponsors that they could not reach |
 | [stand_in_gives_up_on_long_log](stand_in_gives_up_on_long_log.md) | fixed | lost service | While an owner was unfenced, even queries of old rows were refused |
 | [store_error_not_logged](store_error_not_logged.md) | fixed | lost service | A job that the store made fail logged nothing of the store's error |
 | [stray_head](stray_head.md) | fixed | lost service | A stranger's object among the heads was listed as a damaged namespace |
+| [survivor_waits_out_back_off](survivor_waits_out_back_off.md) | fixed | lost service | When the winner of a split died, the loser waited out its longest back-off |
 | [sweeps_fill_memory](sweeps_fill_memory.md) | fixed | lost service | Sweeps held every key of a folder in memory |
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
+| [throttled_tenant_stalls_others](throttled_tenant_stalls_others.md) | fixed | lost service | One tenant's throttled objects stalled every other tenant's writes |
 | [token_expires_by_time_of_day](token_expires_by_time_of_day.md) | fixed | lost service | A deferred change was refused after four minutes, or if clocks differed |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
 | [trial_dropped_while_failing](trial_dropped_while_failing.md) | fixed | lost service | A node that could not read segments went back to work after 30 s |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
+| [unfenced_waits_for_ever](unfenced_waits_for_ever.md) | fixed | lost service | The 503 that asks for `freshet fence` took 10 to 25 s |
 | [upgrade_refuses_keywords](upgrade_refuses_keywords.md) | fixed | lost service | After an upgrade, a large idle namespace refused keyword queries |
 | [upload_note_too_long](upload_note_too_long.md) | fixed | lost service | On MinIO, no segment of 32 MiB or more could be saved |
 | [uploads_void_every_key](uploads_void_every_key.md) | fixed | lost service | A node that was out of file descriptors refused every key |
@@ -499,11 +536,13 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [blocks_and_rows_never_fit](blocks_and_rows_never_fit.md) | fixed | broken promise | A query whose blocks and rows could never fit together got a 429 |
 | [cache_folder_has_other_files](cache_folder_has_other_files.md) | fixed | broken promise | A node wrote two files that the manual did not name |
 | [change_of_model_uses_up_schema](change_of_model_uses_up_schema.md) | fixed | broken promise | The recipe for a change of model could use up all 4,096 attributes |
+| [copy_keeps_deleted_id](copy_keeps_deleted_id.md) | fixed | broken promise | A copy kept a deleted id for 3.5 hours where its source had an hour |
 | [copy_resets_settings](copy_resets_settings.md) | fixed | broken promise | A copy ended its destination's pinning and its own time to purge |
 | [crop_counts_spellings](crop_counts_spellings.md) | fixed | broken promise | `max_chars` takes the spellings of one word for different matches |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
 | [deposed_claimant_raises_alert](deposed_claimant_raises_alert.md) | fixed | broken promise | A node that is deposed while it opens a namespace can report it as damaged |
+| [digests_pile_up](digests_pile_up.md) | fixed | broken promise | Every brief namespace left an object under `digests/` for a day |
 | [erase_misses_abandoned_copy](erase_misses_abandoned_copy.md) | fixed | broken promise | `freshet erase` missed the destination of an abandoned copy |
 | [erase_misses_deleted_branch](erase_misses_deleted_branch.md) | fixed | broken promise | `freshet erase` did not name a deleted branch that still had the rows |
 | [erase_misses_half_restore](erase_misses_half_restore.md) | fixed | broken promise | `freshet erase` missed what a killed restore had uploaded under a new name |
@@ -516,6 +555,7 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [export_misses_a_change](export_misses_a_change.md) | fixed | broken promise | An export that succeeded had rows that no schema line described, if an attribute came and went during one page |
 | [exports_do_not_cross_builds](exports_do_not_cross_builds.md) | fixed | broken promise | An older export of an empty namespace was refused |
 | [failed_export_is_unmarked](failed_export_is_unmarked.md) | fixed | broken promise | An export that never reached a node left a file that an import accepted |
+| [fetch_gets_second_token](fetch_gets_second_token.md) | fixed | broken promise | A fetch that was turned away could be deferred again, under a new key |
 | [fetch_returns_another_request_id](fetch_returns_another_request_id.md) | fixed | broken promise | The fetch of a deferred change was answered with the first request's id |
 | [follower_unaware_of_itself](follower_unaware_of_itself.md) | fixed | broken promise | A ready follower does not answer for an absent owner until a query has gone through its node |
 | [forged_abort](forged_abort.md) | fixed | broken promise | A gateway's 200 passed for an aborted upload, whose parts then stayed for ever |
@@ -545,6 +585,7 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [outage_waits_for_a_peer](outage_waits_for_a_peer.md) | fixed | broken promise | In an outage of the bucket, requests waited for seconds if their owner was silent too |
 | [pins_pass_their_limit](pins_pass_their_limit.md) | fixed | broken promise | Pins that came together all passed a key's limit |
 | [probe_slowed_by_a_gap](probe_slowed_by_a_gap.md) | fixed | broken promise | A follower's probe took four or more round trips beside a gap between entries in flight |
+| [probes_stay](probes_stay.md) | fixed | broken promise | A killed process left an object under `probes/` for good |
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
 | [purge_leaves_ids](purge_leaves_ids.md) | fixed | broken promise | A purge said that it was done while receipts still held deleted ids |
 | [purge_misses_open_outputs](purge_misses_open_outputs.md) | fixed | broken promise | A purge was done while segments were still being copied into the namespace |
@@ -562,11 +603,14 @@ There are 573: 14 open, 23 partly fixed, 535 fixed, 1 refuted.
 | [scorecard_not_sent](scorecard_not_sent.md) | fixed | broken promise | The scorecard counted requests that it never sent as queries that had failed |
 | [second_proof](second_proof.md) | fixed | broken promise | A query that was restarted waited for a second proof, and most queries with highlights were restarted |
 | [short_word_delete_never_ends](short_word_delete_never_ends.md) | fixed | broken promise | Under `legal`, a delete by a short word never finished |
+| [slow_restore_is_purged_late](slow_restore_is_purged_late.md) | fixed | broken promise | Deleted rows that a slow restore brought back missed their deadline |
 | [small_errors](small_errors.md) | fixed | broken promise | Thirteen small errors in the tools, the settings and their documents |
 | [small_owner_collects_nothing](small_owner_collects_nothing.md) | fixed | broken promise | Deleted rows stayed in the bucket if their owner could not hold an earlier owner's last entry |
 | [small_slips_at_the_edges](small_slips_at_the_edges.md) | fixed | broken promise | Headers could pass their limit, a star allowed no gzip, and `freshet key` could panic |
 | [sound_hold_is_called_damaged](sound_hold_is_called_damaged.md) | fixed | broken promise | A sound hold was reported as damaged |
+| [split_gives_ids_two_types](split_gives_ids_two_types.md) | fixed | broken promise | `--namespace-column` gave new namespaces another type of id or vector |
 | [split_import_gives_clashing_types](split_import_gives_clashing_types.md) | fixed | broken promise | One column got different types in the namespaces of one import |
+| [steps_cannot_be_stopped](steps_cannot_be_stopped.md) | fixed | broken promise | Sorting a million values went on after its client had hung up |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
 | [undelete_doubles_purge_deadline](undelete_doubles_purge_deadline.md) | fixed | broken promise | After an undeletion, a deleted row stayed for a second retention |
