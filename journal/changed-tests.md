@@ -383,3 +383,49 @@ These came after that review, and the reasons are their author's.
 | `7bdf3e0d`, `fb464ec9` | Unchanged: the expected failure is the open bug lost_last_entry |
 | `3641923c` | Unchanged. The old rule was wrong, since the median followed the number of faults. The two slacks add up to the old one |
 | `90bf5885`, `249637e1`, `852d3f7f`, `af2d7d3c`, `adeb042d` | **Not restored**, not tried |
+
+## Since `c9951314`
+
+Someone who wrote none of these read each, up to `7bb79dbd`, and ran none. The first three rows judge earlier changes that nobody had checked.
+A test is called new if it was added after `c9951314`.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `f42233a0`, mended by `a8c6c962` | A second deletion of one name has a key. The lifting of a hold had been given one too, and has its count of 0 back | The mend is as strict as the original. The key for deletions stays **looser**, on purpose: a count of 0 no longer shows that a deletion is new |
+| `a6f34ab0`, mended by `bab3b5fc` and `eced9727` | An abandoned attempt could get any 503. It must now be the probe's own, and after a release only the 409 will do | Stricter than `a6f34ab0`. That one 503 stays **looser** than the original, on purpose: a router probes first. The write must still have no effect |
+| `d5e1b1e6` run 400 more fixed seeds | 2,000 seeds became 2,400. `release-forgets-retention` is staged, and no other bug left the hunt | Stricter for the product, since every old seed still runs. **Looser** as a check of the seeds: the hunt's limit was raised after it had failed, and they need no longer catch the staged bug. Its story must |
+| `143ed710`, and not marked: `89ac8ec4`, `269a5625`, `d77dfa7c`, `3c058f62` | Five expected failures must pass, and three of them check more | Stricter |
+| `69e794cb` three known failures now pass | A story of a node that knows of its absence is removed. A new expected failure has a node that reaches no peer | Stricter: a story that now passes has every case of the removed one |
+| `d8548954`, `297118bc`, `a6d1a7a3` a claim lists once | No listing became exactly one in the simulation. Real processes may make two, and one more for each 5 s | **Looser**, on purpose. Listings still take hours in the second test, so no request may wait for one. A new story holds a takeover to 5 s beside held listings |
+| `d8548954`, `734aa04e` (the stories of damage) | Two expected failures must pass. A write to a name that lost every trace must get a 500 after a restart. One story hides a whole epoch's log, where it hid one entry | Stricter, and as strict for the last, whose assertions are the same. A story in `recovery.rs` still covers a write that gets through. Both bugs are still expected to fail in a running cluster |
+| `c50f2c9d` count the round trip in which a write now raises the floor | Writes get one more round trip. Under a budget of PUTs, 300 ms became 450 ms, and 900 ms became 1,200 ms | **Looser**, on purpose. A busy namespace waits for the swap under way, and then for its own |
+| `c50f2c9d` (PUTs of the floor) | 15 became 80 | **Looser**, on purpose, but by more than is needed: one for each round trip makes about 65 |
+| `c50f2c9d` (the pipelined log) | 700 ms became 900 ms | **Looser**, on purpose, but in every mode. [The further trip](bugs/lost_last_entry.md#cost) is made only without sponsors |
+| `c5736ac0` (`clocks.rs`) | A new write may get one 503 from a router that learns of its freeze meanwhile | **Looser**, and no promise changed. The old story relied on the router having learnt of it by then. The five abandoned writes must still be refused |
+| `c5736ac0` (`followers.rs`) | Each write beside a paused follower is followed by 40 ms of rest | **Looser**: a lighter workload, and the old one was not shown to be wrong. The checks are the same, but none shows that the follower still skips heads |
+| `c5736ac0` (`undo.rs`) | The first write is sent once | As strict |
+| `41a76a59` let the floor follow an entry that is to be acknowledged | A fault of the seeds no longer holds floors back. A lone client makes 15 writes for 30 | As strict. With its floor held, the entry would now never be acknowledged. PUTs are counted for the same 4.5 s |
+| `5aa68d6e` a key, and a gap in the receipts, stop resends for a day | Keys and resends that had to be applied after five minutes must now be refused then. A count of reads follows a restart | Stricter about duplicates. **Looser** about availability, on purpose. Also **looser** without need: a gap is seen to end only after a restart, and the story of a key no longer requires that it takes effect once forgotten |
+| `b5589ebc` a finished restore that is run again fails for a namespace that was written since | The rerun must pass before the write, and fail after it | Stricter. The old test required the bug |
+| `0f827193` require a write to refuse a negated prefix | Under `Not` it must be refused, and otherwise still taken | Stricter. The old test required the bug |
+| `e2e917b8`, `5abd826c`, and not marked: `6027fd4c` | 1.5 s, 60 PUTs a second, 24,000 MiB and a margin of 3 PUTs are back. A listing must pass 17,000 names | Stricter |
+| `390411c9` a backup shows no change that was sent after it | The checker has one more rule, with a test | Stricter |
+| `a55600a4` hold every head and the default time to the promise that a deletion can be undone | Every saved head is checked, and a refused purge excuses nothing | Stricter. The steward kept this rule in the merge `418cf275` |
+| `2de2c2a0` (not marked) | The fault run has stewards, and those of the simulation restore backups and edit arrays | Stricter. Only a steward's change may get a 400, and its model judges each. The same seeds draw other runs |
+| `c73cc562` a node that does not report has not released its namespace | The wait needs a report of no open namespace, and follows the indexing | As strict: only the staging changed |
+| `1ef26fdd` greedy tests load their rows under a key | The fixture's resends have a key | As strict: the requests that are judged are the same |
+| `39727b66`, `f099bcac`, and not marked: `3a53326c` | The fuzzer checks one more thing. Old strict forms stand beside three stories, and that of a takeover within 10 s must pass | Stricter. The existing stories keep their limits |
+| `5d698301`, and not marked: `77528ad4` | A story moved into a function, and an expected failure was renamed | As strict. A new story covers the pause that the name leaves out |
+| `dc6b6904` catch two planted bugs by staged stories | `joined-not-found` and `backup-omits-last-entry` leave the hunt | Each must still fail a test. **Looser** as a check of the seeds. The first took 2,350 seeds, but the second took 12, and no reason is given for it |
+| `0fcbc74d`, `c72b660c`, `931a7556`, `86edc384`, `65ce854b` (not marked) | Planted bugs follow the code that moved. Those of backups, `old-roster` and `ack-on-either-key` are written anew | As strict: none is removed, and each drops the same rule |
+| `0cf17fc1` (not marked) | The models gain the floor, an old roster and shared machines | Stricter: every old case is still run, and must end as before |
+| `e7ae37e8`, `1fb4570f` (not marked) | Counted allocations rose, by 3.5% at most | **Looser**, on purpose: they are the costs of fixes. Only the figures changed |
+| `8892cb7a` (not marked) | The benchmark's writes always carry a count | No check changed. Its load no longer has writes with neither header |
+| `ef30c5b1` (`copies.rs`) | A copy is rewritten after 27.5 minutes, where it was 30 | As strict: the margin is the same, and [the time changed on purpose](bugs/copy_keeps_deleted_id.md) |
+| `ef30c5b1` (`deletions.rs`, new) | A deletion that is dated in the future counts from now | **Looser**, and the old check was wrong: it asked for more than the promised time |
+| `ef30c5b1` (`erasure.rs`, new) | The fault ends once the hold is deleted | **Looser**, and the old test was wrong: a hold's purge must wait for its copying. With the bug the hold is never deleted, so the test would still fail |
+| `56d0f29b` (new) | A story waits six minutes before it undeletes | As strict about dates, which it is for. The old story was wrong to expect that during a gap in the receipts |
+| `c38e7e0d` (not marked) | A split import must stop at a neighbour's `f16`, and is then given that type | **Looser**, on purpose: it rounds no vector unasked. Despite its name, the test no longer shows that a vector's type is inherited |
+| `bc5b5f5d` (not marked, new) | A test of doubtful prefixes loses its assertion on those that are spared | **Looser** without need: the value changed on purpose, and the new one could be asserted |
+| `428e8223` (not marked, new) | An expected failure about a follower's memory is removed, with its bug | **Looser**. The commit says that the story did not show the bug, but not how it failed to. Nothing takes its place |
+| `acafafd6`, `d68375f7`, `fe5a5092` (not marked, new) | Three stories are staged anew | As strict or stricter |
