@@ -4,7 +4,7 @@
 - **Harm:** broken promise
 - **Found by:** an independent tester of the promises
 - **Test:** `no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge`, `nothing_that_a_killed_process_had_sent_lands_after_a_purge_is_done` in `testing/simulation/tests/scenarios/erasure.rs`
-- **Left:** A late PUT of a segment or of receipts, or of an earlier owner's log entry, can still bring purged rows back into the bucket until a sweep finds it. It must be over five minutes late (ten times `--grace`), as from a paused process, and no query sees it. `no_segment_that_lands_late_brings_a_row_back_into_the_bucket_after_its_purge` is expected to fail.
+- **Left:** A late PUT of a segment or of receipts, or of an earlier owner's log entry, can still bring purged rows back into the bucket until a sweep finds it. It must be over 40 s late, as from a paused process, and no query sees it. `no_segment_that_lands_late_brings_a_row_back_into_the_bucket_after_its_purge` is expected to fail.
 
 ## How it showed
 
@@ -21,12 +21,13 @@ An entry's PUT lands only under an empty key. So the owner remembers the slots w
 seals them before it is done. The seals go once those PUTs are half a watch period old, which is 15 minutes by default.
 That costs two small PUTs for each such slot, and no waiting.
 
-Any other PUT that may still land has left a marker, or was this owner's own. A purge now gives those ten times
-`--grace` before its last listing: at least a minute, and at most half a watch period (`collect/late_puts.rs`).
+Any other PUT that may still land has left a marker, or was this owner's own. A purge now gives those 40 s before its
+listing, or half of a shorter watch period (`collect/late_puts.rs`). A wait of five minutes was built first, and undone,
+since a mere hedge then held up an erasure in a healthy cluster for that long.
 
 ## What it costs
 
-A purge takes five minutes longer if, within about the last hour, its namespace has lost an owner or a job, or had a
+A purge takes up to 40 s longer if, within about the last hour, its namespace has lost an owner or a job, or had a
 PUT hedged or unanswered. That goes for most busy namespaces. A retention keeps no past until the purge is done.
 
 ## Why some is left

@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_format::ObjectId;
-use freshet_host::Backoff;
 use freshet_model::Error;
 use freshet_storage::errors::unavailable;
 use freshet_storage::list::list_all;
@@ -25,9 +24,9 @@ use crate::owner::tenure::Tenure;
 
 const CONCURRENT_SEALS: usize = 32;
 
-const LANDING_GRACES: u32 = 10;
-const MIN_LANDING_TIME: Duration = Duration::from_secs(60);
-const POLLS: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(10));
+/// A hedged PUT leaves a doubt too, so the purges of most busy namespaces wait this long.
+const LANDING_TIME: Duration = Duration::from_secs(40);
+const POLL: Duration = Duration::from_secs(2);
 
 impl Collector {
     /// Runs the `puts` of an entry, and remembers its slot if an attempt may yet land.
@@ -64,13 +63,12 @@ impl Collector {
     /// How long a purge gives a PUT that it cannot stop. One that is later still is left to a sweep.
     pub(crate) fn landing_time(&self) -> Duration {
         let settings = &self.tenure.context.settings;
-        let most = watch_period(settings.collect_within()) / 2;
-        settings.grace.saturating_mul(LANDING_GRACES).max(MIN_LANDING_TIME).min(most)
+        LANDING_TIME.min(watch_period(settings.collect_within()) / 2)
     }
 
     /// Returns once each PUT that has so far gone unanswered has had its time to land.
     pub(super) async fn outlast_late_puts(&self) -> Result<(), Error> {
-        let (host, wait, mut polls) = (&self.tenure.context.host, self.landing_time(), POLLS);
+        let (host, wait) = (&self.tenure.context.host, self.landing_time());
         let own = *self.output_doubted_at.lock();
         let listed = self.markers_of_doubt().await?;
         let mut awaited = {
@@ -83,7 +81,7 @@ impl Collector {
         };
         // That of a job which is still running is accounted for when it ends.
         while awaited.values().any(|seen| host.now() < *seen + wait) {
-            host.sleep(polls.next_pause()).await;
+            host.sleep(POLL).await;
             let left = self.markers_of_doubt().await?;
             awaited.retain(|id, _| left.contains(id));
         }
