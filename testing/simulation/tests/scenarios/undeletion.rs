@@ -272,7 +272,8 @@ fn a_namespace_that_had_only_a_log_and_was_deleted_unloaded_keeps_its_dates() {
             assert_eq!(rewind(client, stamp - 1).await, Answer::TooEarly);
             // Until then, a change could be the resend of one whose receipt was in the unread entry.
             sleep(6 * MINUTE).await;
-            assert_eq!(undelete(client).await, rows);
+            succeed(client, 0, Operation::Undelete).await;
+            assert_eq!(client.perform(NAME, READ).await, rows);
             let after = metadata(client).await;
             assert!(["created_at", "life_id"].iter().all(|it| after[it] == before[it]), "{after}");
         },
