@@ -90,7 +90,9 @@ pub(crate) async fn load_receipts(
         return Ok(table);
     }
     let fill = move || {
-        unserved::inherit(&mut table, lists.into_iter().flatten());
+        let changes = lists.iter().flatten().filter(|it| unserved::may_be_change(it));
+        table.last_changes.unknown_until = changes.map(|it| it.issued).max();
+        lists.into_iter().flatten().for_each(|receipt| table.remember(receipt));
         table
     };
     Ok(context.host.compute(Lane::Write, fill).await)

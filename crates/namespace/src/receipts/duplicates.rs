@@ -197,15 +197,14 @@ pub(crate) fn check_writes<'a>(
     table: &ReceiptTable,
     identity: Identity,
     verdict: &Verdict,
-    ids: impl Iterator<Item = &'a Id> + Clone,
+    ids: impl Iterator<Item = &'a Id>,
 ) -> Result<(), Error> {
     match (verdict, identity) {
         (Verdict::Repeated, Identity::Anonymous { request, .. })
-            if table.last_changes.refusals.may_write(request, ids.clone()) =>
+            if table.last_changes.refusals.may_write(request, ids) =>
         {
             Ok(())
         }
-        (Verdict::Repeated, _) if unserved::may_write(table, identity, ids) => Ok(()),
         _ => verdict.check_applies(),
     }
 }

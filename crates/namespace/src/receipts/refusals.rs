@@ -9,7 +9,6 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use freshet_model::Id;
 use freshet_storage::age::Age;
 use freshet_storage::receipts::RequestHash;
-use freshet_storage::receipts::encrypted_answers::alias;
 
 const MAX_REQUESTS: usize = 1024;
 const MAX_ROWS: usize = 100_000;
@@ -40,12 +39,7 @@ impl Refusals {
 
     /// Notes that the request has succeeded.
     pub fn forget(&mut self, request: RequestHash) {
-        if self.requests.is_empty() {
-            return;
-        }
         self.requests.remove(&request);
-        // That is where it is if it has had a 424.
-        self.requests.remove(&alias(request));
     }
 
     pub fn note_rows<'a>(&mut self, ids: impl ExactSizeIterator<Item = &'a Id>, now: Age) {

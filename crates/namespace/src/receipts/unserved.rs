@@ -2,14 +2,16 @@
 //!
 //! That ends its call, so none of the call's other attempts may undo what happens once the key is back. But it decides
 //! nothing, and its client may send the same again, even under the same idempotency key. So an attempt with a count stops
-//! only lower counts, and one with none stops a repeat only if that writes what has changed since.
+//! only lower counts. But a proxy may hold a twin that looks just the same, so one that shows a proxy stops every
+//! repeat once the namespace has changed.
 
-use freshet_model::{Error, Id};
+use freshet_model::Error;
 use freshet_storage::age::Age;
 use freshet_storage::receipts::encrypted_answers::alias;
 use freshet_storage::receipts::{Kind, Receipt, RequestHash};
 
 use super::identity::{Identity, KeyOrigin, Reach};
+use super::presence::Presence;
 use super::table::ReceiptTable;
 
 /// In place of a count, and beyond any that an SDK reaches.
@@ -31,33 +33,22 @@ fn place(identity: Identity) -> Option<(RequestHash, u8)> {
 }
 
 /// `None` if a receipt could stop nothing.
-pub(crate) fn issue(identity: Identity, now: Age) -> Option<Receipt> {
+pub(crate) fn issue(identity: Identity, presence: Option<Presence>, now: Age) -> Option<Receipt> {
     let (request, retry_count) = match identity {
         Identity::Numbered { request, retry_count, .. } if identity.may_be_resend() => {
             (request, retry_count)
         }
-        _ => place(identity).filter(|(_, count)| *count > 0)?,
+        _ if presence.is_some_and(|it| it.is_proxied) => (place(identity)?.0, NO_COUNT),
+        Identity::Keyed { retry_count: Some(1..), .. }
+        | Identity::Keyed { origin: KeyOrigin::Deferral { .. }, .. } => place(identity)?,
+        _ => return None,
     };
     Some(Receipt { issued: now, kind: Kind::Numbered { request, retry_count, effect: None } })
 }
 
-/// Fills an empty `table` with the receipts of earlier owners. Any of them may stand for a change, but for those of this module.
-pub(crate) fn inherit(table: &mut ReceiptTable, receipts: impl Iterator<Item = Receipt>) {
-    let mut unserved = Vec::new();
-    for receipt in receipts {
-        let unknown_until = &mut table.last_changes.unknown_until;
-        match receipt.kind {
-            Kind::Numbered { request, retry_count: NO_COUNT, effect: None } => {
-                unserved.push((receipt.issued, request))
-            }
-            _ => *unknown_until = Some(receipt.issued).max(*unknown_until),
-        }
-        table.remember(receipt);
-    }
-    for (issued, request) in unserved {
-        let is_first = !has_changed(table, request, issued);
-        table.last_changes.refusals.note(request, is_first, issued);
-    }
+/// Whether a receipt could be that of a change, for all that a new owner can tell.
+pub(crate) fn may_be_change(receipt: &Receipt) -> bool {
+    !matches!(receipt.kind, Kind::Numbered { retry_count: NO_COUNT, effect: None, .. })
 }
 
 fn has_changed(table: &ReceiptTable, hash: RequestHash, now: Age) -> bool {
@@ -72,14 +63,4 @@ pub(crate) fn may_undo(table: &ReceiptTable, identity: Identity, now: Age) -> Re
         return Err(Error::Overtaken);
     }
     Ok(has_changed(table, hash, now))
-}
-
-/// Whether a 424 is all that the request has had, and it writes some rows, of which none has changed since.
-pub(crate) fn may_write<'a>(
-    table: &ReceiptTable,
-    identity: Identity,
-    ids: impl Iterator<Item = &'a Id>,
-) -> bool {
-    let (mut ids, refusals) = (ids.peekable(), &table.last_changes.refusals);
-    ids.peek().is_some() && place(identity).is_some_and(|(hash, _)| refusals.may_write(hash, ids))
 }

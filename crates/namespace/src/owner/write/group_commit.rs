@@ -290,7 +290,8 @@ impl GroupCommit {
         let unchanged = match &submission.content {
             Content::Unchanged(answer, _) => answer.clone(),
             Content::Unserved => {
-                let receipt = unserved::issue(submission.identity, self.tenure.age());
+                let receipt =
+                    unserved::issue(submission.identity, submission.presence, self.tenure.age());
                 receipt.into_iter().for_each(|it| self.sequencer.add_unlogged(it));
                 return Some(Ok(WriteOutcome::default()));
             }

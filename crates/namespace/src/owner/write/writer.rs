@@ -272,7 +272,7 @@ impl Writer {
 
     /// See [`Owner::note_unserved`](crate::Owner::note_unserved).
     pub async fn note_unserved(&self, call: &Call, identity: Identity) -> Result<(), Error> {
-        if unserved::issue(identity, self.tenure.age()).is_some() {
+        if unserved::issue(identity, call.presence, self.tenure.age()).is_some() {
             let noted = self.submit(call, identity, Content::Unserved).await;
             // Nothing but a receipt can be in doubt.
             noted
