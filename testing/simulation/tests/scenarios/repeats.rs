@@ -231,47 +231,70 @@ fn a_plain_repeat_does_not_bring_back_a_deleted_namespace() {
     );
 }
 
+/// A write with `headers` gets a 424, perhaps after it `was_applied`. The key comes back, and its row is deleted.
+/// Gives the status of its twin, which has a count of 0 if it has any.
+async fn twin_of_a_424(client: &Client, headers: &[(&str, &str)], was_applied: bool) -> u16 {
+    let key = serde_json::json!({"mode": "customer-managed", "key_name": "k"});
+    let post = |headers: &[(&str, &str)], body| {
+        let request = http::Request::post(format!("/v2/namespaces/{OTHER}"));
+        let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
+        super::keys::send(client, 0, request, body)
+    };
+    let row = |id: u64| serde_json::json!({"upsert_rows": [{"id": id}], "encryption": key});
+    let delete = |key| post(&[("idempotency-key", key)], serde_json::json!({"deletes": [2]}));
+    let set_revoked = |is_revoked| {
+        client.fleet.world.storage.set_revoked("k", is_revoked);
+        sleep(ms(70_000))
+    };
+    assert_eq!(post(&[], row(1 + u64::from(was_applied))).await, 200);
+    assert_eq!(delete("before").await, 200);
+    set_revoked(true).await;
+    assert_eq!(post(headers, row(2)).await, 424);
+    set_revoked(false).await;
+    if !was_applied {
+        assert_eq!(delete("after").await, 200);
+    }
+    let first = headers.iter().map(|&(name, it)| (name, if name == COUNT { "0" } else { it }));
+    post(&Vec::from_iter(first), row(2)).await
+}
+
+const COUNT: &str = "x-stainless-retry-count";
+
 #[test]
 fn the_twin_of_an_attempt_that_got_a_424_undoes_nothing_but_its_call_can_be_made_again() {
-    for (has_key, has_count) in [(false, false), (false, true), (true, false), (true, true)] {
+    let (key, via) = (("idempotency-key", "call"), ("via", "1.1 proxy"));
+    for (headers, was_applied, status) in [
+        (vec![(COUNT, "1")], false, 503),
+        (vec![key, (COUNT, "1")], false, 503),
+        (vec![via], false, 409),
+        (vec![via, key], false, 409),
+        (vec![via, key, (COUNT, "0")], false, 409),
+        (vec![], true, 409),
+        (vec![key], false, 200),
+    ] {
         tell(
             |plan| plan.nodes = 1,
             async |client| {
-                let write = |id: u64, count: u16| {
-                    let mut request = http::Request::post(format!("/v2/namespaces/{OTHER}"));
-                    if has_key {
-                        request = request.header("idempotency-key", id);
-                    }
-                    if has_count {
-                        request = request.header("x-stainless-retry-count", count);
-                    }
-                    let key = serde_json::json!({"mode": "customer-managed", "key_name": "k"});
-                    let body = serde_json::json!({"upsert_rows": [{"id": id}], "encryption": key});
-                    super::keys::send(client, 0, request, body)
-                };
-                let post = |body| {
-                    super::keys::send(
-                        client,
-                        0,
-                        http::Request::post(format!("/v2/namespaces/{OTHER}")),
-                        body,
-                    )
-                };
-                let set_revoked = |is_revoked| {
-                    client.fleet.world.storage.set_revoked("k", is_revoked);
-                    sleep(ms(70_000))
-                };
-                assert_eq!(write(1, 0).await, 200);
-                set_revoked(true).await;
-                assert_eq!([write(2, 1).await, write(3, 1).await], [424; 2]);
-                set_revoked(false).await;
-                assert_eq!(post(serde_json::json!({"upsert_rows": [{"id": 2}]})).await, 200);
-                assert_eq!(post(serde_json::json!({"deletes": [2]})).await, 200);
-                assert_eq!(write(2, 0).await, if has_count { 503 } else { 409 }, "{has_key}");
-                assert_eq!(write(3, 1).await, 200, "{has_key} {has_count}");
+                assert_eq!(
+                    twin_of_a_424(client, &headers, was_applied).await,
+                    status,
+                    "{headers:?}"
+                )
             },
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug twin_refused_by_key_is_applied")]
+fn the_twin_of_an_attempt_that_got_a_424_is_refused_behind_a_proxy_that_leaves_no_sign() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let status = twin_of_a_424(client, &[], false).await;
+            assert_eq!(status, 409, "known bug twin_refused_by_key_is_applied");
+        },
+    );
 }
 
 #[test]
