@@ -26,7 +26,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | Reading `/metrics` took an admin key, and the chart gave Prometheus the master key. | Whoever could read Prometheus's configuration could read or delete any namespace. | Independent review | `a_metrics_key_reads_the_metrics_and_nothing_else`, in `crates/freshet`; `test_the_charts_containers_form_a_cluster_and_stop_cleanly`, in `tests/deploy` |
 | The development bucket and a keyless node trusted whatever reached loopback, and their files were open to all. | Any web page could write to a keyless node, and by DNS rebinding read all of the bucket. So could any other user of the machine. | Independent testing | The four tests of `crates/freshet/tests/cluster/neighbours.rs` |
 | A segment that kept no tombstones was taken for its namespace's oldest. In a namespace that only grows, that is every segment. | A cold open fetched every segment of up to 40 MiB whole, where 8 MiB was meant. The node that opens a namespace now decides, since it knows the order. | Review | `a_middling_segment_is_not_all_front_merely_because_it_keeps_no_tombstones` in `crates/search`, and `beyond_the_allowance_only_a_small_oldest_segment_is_read_whole` in `crates/namespace` |
-| A new owner kept every inherited receipt for five more minutes, beside its own. | At 4,000 keyed batches a second, one orderly restart filled the table of receipts, and every write got a 429 for 78 s. Receipts now expire by [the namespace's age](late-duplicates.md#when-receipts-expire). | A staged run at the reference rate | `keyed_writes_at_the_reference_rate_survive_a_handover` and `a_key_is_remembered_for_its_window_and_little_longer_however_owners_change`, in `receipts.rs` |
+| A new owner kept every inherited receipt for five more minutes, beside its own. | At 4,000 keyed batches a second, one orderly restart filled the table of receipts, and every write got a 429 for 78 s. Receipts now expire by [the namespace's age](late-duplicates.md#when-receipts-expire). | A staged run at the reference rate | `keyed_writes_at_the_reference_rate_survive_a_handover` and `a_key_is_remembered_for_a_day_and_little_longer_however_owners_change`, in `receipts.rs` |
 | An attempt that an SDK had abandoned could be applied after its resend. | A deleted row or an overwritten value came back. The SDKs' retry count now [stops the common case](late-duplicates.md#using-the-sdks-retry-count). | Fault runs on real machines, twice, with a client that sent no header, for which it stays open | `a_row_deleted_after_a_resend_stays_deleted` in `resends.rs`, and `tests/clients/resends` with the official SDKs |
 | The recall endpoint searched for stored rows, and counted each row and its copies among the answers. It also let a tie for last place stand in for a nearer row. | It reported 1.00 on data with copies, where real queries got 0.67. | Independent testing | `the_recall_endpoint_leaves_out_a_sampled_row_and_its_copies_but_nothing_for_a_query` in `crates/freshet`, and `a_tie_for_last_place_is_no_miss_and_hides_none` in `crates/namespace` |
 | A copy counted as use of its destination only when one of its jobs began. | A copy whose jobs took longer than `--idle-release` had its destination released under it, and so did every resend. Shedding could do the same. | Simulation, with limited bandwidth: 1 of 500 seeds | `a_namespace_is_not_released_as_idle_while_a_copy_into_it_runs` |

@@ -22,7 +22,7 @@ async fn send_with_key(client: &Client, id: u64, retry_count: u16) -> u16 {
 }
 
 /// Lets `time` pass with no process running.
-async fn shut_down_for(client: &Client, time: Duration) {
+pub(super) async fn shut_down_for(client: &Client, time: Duration) {
     client.fleet.addresses().for_each(|address| client.fleet.kill(address));
     sleep(time).await;
     client.fleet.replace_all().await;

@@ -46,7 +46,7 @@ fn keyed_writes_at_the_reference_rate_survive_a_handover() {
 }
 
 #[test]
-fn a_key_is_remembered_for_its_window_and_little_longer_however_owners_change() {
+fn a_key_is_remembered_for_a_day_and_little_longer_however_owners_change() {
     // With no indexer the receipt stays in the log. With one, it moves to an object of its own.
     for indexers in [0, 1] {
         let adjust = |plan: &mut Plan| plan.indexers = indexers;
@@ -76,6 +76,13 @@ fn a_key_is_remembered_for_its_window_and_little_longer_however_owners_change() 
             let late = client.attempt(0, NAME, &remove(1), Some(1_001), CALM_PATIENCE).await;
             assert_eq!(late, Attempt::Unknown);
             client.perform(NAME, READ).await;
+            // A key is forgotten only once it has left the log.
+            if indexers > 0 {
+                wait_until(700).await;
+                super::digests::shut_down_for(client, ms(24 * 3_600_000 + 60_000)).await;
+                // This one is recorded, so the history fails its check unless it deletes the row.
+                client.perform_under(1_001, NAME, remove(1)).await;
+            }
         });
     }
 }

@@ -66,20 +66,29 @@ async fn check_only_resends_are_refused(rig: &Rig, id: u64, retry_count: Option<
     assert_eq!(attempt(rig, id, (None, Some(1))).await, 503);
     assert_eq!(attempt(rig, 15, (None, Some(0))).await, 200);
     assert_eq!(attempt(rig, 16, (None, None)).await, 200);
-    check_none_is_refused_a_day_later(rig).await;
+    check_gap_lasts_for_a_day(rig, deleted).await;
 }
 
-async fn check_none_is_refused_a_day_later(rig: &Rig) {
-    sleep(ms(330_000)).await;
+/// A gap is digested five minutes after the deletion, and lasts for a day from then.
+async fn check_gap_lasts_for_a_day(rig: &Rig, deleted: Duration) {
+    let wait_until = |minute: u64| sleep(deleted + ms(minute * 60_000) - rig.world.now());
+    wait_until(7).await;
     rig.fleet.addresses().for_each(|address| rig.fleet.kill(address));
-    sleep(ms(24 * 3_600_000 + 60_000)).await;
+    wait_until(24 * 60 - 1).await;
     rig.restart_node().await;
+    assert_eq!(attempt(rig, 13, (Some(13), None)).await, 503);
+    assert_eq!(attempt(rig, 14, (None, Some(1))).await, 503);
+    // The same owner keeps it open.
+    for minute in 0..=7 {
+        wait_until(24 * 60 + minute).await;
+        rig.rows(NAME).await.unwrap();
+    }
     assert_eq!(attempt(rig, 13, (Some(13), None)).await, 200);
     assert_eq!(attempt(rig, 14, (None, Some(1))).await, 200);
 }
 
 #[test]
-fn resends_are_refused_for_five_minutes_after_a_deletion_that_lost_their_receipts() {
+fn resends_are_refused_for_a_day_after_a_deletion_that_lost_their_receipts() {
     // The folder, which of its objects from the last, and the row whose receipt is in that.
     for (folder, from_last, id) in [(FIRST_KEY, 0, 4), (FIRST_KEY, 2, 2), ("/receipts/", 0, 1)] {
         for replacement in [None, Some(Bytes::from("spoilt"))] {
@@ -170,9 +179,10 @@ fn no_first_attempt_is_refused_if_the_missing_receipts_would_have_expired() {
             sleep(ms(5_000)).await;
         }
         assert_eq!(rig.delete(NAME).await, 200);
+        let deleted = rig.world.now();
         assert_eq!(attempt(rig, 4, (Some(4), None)).await, 503);
         assert_eq!(attempt(rig, 15, (None, Some(0))).await, 200);
         assert_eq!(attempt(rig, 16, (None, None)).await, 200);
-        check_none_is_refused_a_day_later(rig).await;
+        check_gap_lasts_for_a_day(rig, deleted).await;
     });
 }
