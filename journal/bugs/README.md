@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 617: 17 open, 23 partly fixed, 576 fixed, 1 refuted.
+There are 617: 17 open, 24 partly fixed, 575 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -13,6 +13,7 @@ There are 617: 17 open, 23 partly fixed, 576 fixed, 1 refuted.
 | [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
 | [refused_twin_is_applied](refused_twin_is_applied.md) | partly fixed | lost data | Behind a proxy, the late twin of a refused change with neither header could be applied |
 | [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
+| [twin_refused_by_key_is_applied](twin_refused_by_key_is_applied.md) | partly fixed | lost data | After a call had ended with a 424, its late first attempt undid a later write |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [cursor_skips_row](cursor_skips_row.md) | open | wrong answer | A row that `ANN` misses on its page comes on no later one |
 | [curve_hides_overflow](curve_hides_overflow.md) | partly fixed | wrong answer | An overflow under `Saturate` or `Decay` gave a wrong score with a 200 |
@@ -153,7 +154,6 @@ There are 617: 17 open, 23 partly fixed, 576 fixed, 1 refuted.
 | [tsv_quotes_still_swallow_rows](tsv_quotes_still_swallow_rows.md) | fixed | lost data | Quotation marks made one row of several, in three more kinds of file |
 | [tsv_quotes_swallow_rows](tsv_quotes_swallow_rows.md) | fixed | lost data | Quotation marks in a TSV file swallowed rows |
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
-| [twin_refused_by_key_is_applied](twin_refused_by_key_is_applied.md) | fixed | lost data | After a call had ended with a 424, its late first attempt undid a later write |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
 | [upgrade_applies_runtime_copy](upgrade_applies_runtime_copy.md) | fixed | lost data | In an upgrade, a new node applied Bun's copy of a write that an old node had applied |
 | [upgraded_node_passes_row_delete_to_old_owner](upgraded_node_passes_row_delete_to_old_owner.md) | fixed | lost data | During an upgrade, a DELETE that named rows still deleted the namespace |
