@@ -41,7 +41,16 @@ async fn maroon_while_replacing(client: &Client, has_landed: bool) {
     let catch = tokio::time::timeout(ms(20_000), catch);
     let (leaver, cluster) = (fleet.computer(before[0]).unwrap(), fleet.cluster(before[0]).unwrap());
     let withdrawal = leaver.host().spawn(async move { cluster.set_weight(0).await });
-    let _held = futures::join!(catch, withdrawal).0.unwrap();
+    // A swap that is to be held back must be the owner's own, so no peer may make it meanwhile.
+    let refuse = |it| (!has_landed && it != owner).then(|| world.refuse_roster_swaps(it));
+    let withdrawal = async {
+        let _others = Vec::from_iter(fleet.addresses().filter(|it| *it != before[0]).map(refuse));
+        withdrawal.await;
+        Vec::from_iter(fleet.addresses().map(refuse))
+    };
+    let (held, refusals) = futures::join!(catch, withdrawal);
+    let _held = held.unwrap();
+    drop(refusals);
     let named = world.sponsors_of(owner).unwrap().0;
     let is_inside = |it: &usize| *it != owner && (*it == before[1] || !named.contains(it));
     let group = Vec::from_iter([owner].into_iter().chain(fleet.addresses().filter(is_inside)));
