@@ -144,6 +144,13 @@ impl Default for Plan {
 }
 
 impl Plan {
+    /// For how long a deletion is sure to be kept, whichever node makes it, and whatever the clocks say.
+    pub(crate) fn time_to_undelete(&self) -> Duration {
+        let others = self.other_setups.iter().map(|it| it.settings.time_to_undelete());
+        let least = others.fold(self.settings.time_to_undelete(), Duration::min);
+        least.saturating_sub(2 * crate::world::STORE_CLOCK_TOLERANCE)
+    }
+
     pub(crate) fn draw(dice: &Dice) -> Self {
         let plan = themes::apply_any(Self::draw_without_theme(dice), dice);
         let plan = if dice.chance(UNDOING_CHANCE) { plan.with_undoing(dice) } else { plan };

@@ -15,7 +15,6 @@ use crate::faults::Fault;
 use crate::history::Moment;
 use crate::reference::{Answer, Contents, Operation, Query};
 use crate::wire::{self, Call};
-use crate::world::STORE_CLOCK_TOLERANCE;
 use crate::world::ms;
 
 const READ: Operation = Operation::Read(Query::All);
@@ -167,10 +166,9 @@ impl Workload {
     fn must_undelete(&self, namespace: &str, sent: Moment) -> bool {
         let are_earlier =
             |past: &mut Past| past.open_purges == 0 && past.purge_answered < Some(sent);
-        let (settings, now) = (&self.plan().settings, self.client.fleet.world.now());
-        let period = settings.time_to_undelete();
+        let kept_until = sent.time + self.plan().time_to_undelete();
         let is_in_time =
-            self.is_within_retention(sent) || now + 2 * STORE_CLOCK_TOLERANCE < sent.time + period;
+            self.is_within_retention(sent) || self.client.fleet.world.now() < kept_until;
         is_in_time && self.with_past(namespace, are_earlier)
     }
 

@@ -14,7 +14,6 @@ use self::calls::{Duplicate, await_ending, insist};
 use super::Workload;
 use crate::client::{Client, RESEND_LIMIT};
 use crate::wire::Call;
-use crate::world::STORE_CLOCK_TOLERANCE;
 use crate::world::ms;
 
 /// A revocation must have taken effect within this time.
@@ -34,8 +33,7 @@ impl Workload {
     /// Works until `end`.
     pub(crate) async fn act_as_steward(&self, end: Duration) {
         let (client, world) = (&self.client, &self.client.fleet.world);
-        let undoable_for =
-            self.plan().settings.time_to_undelete().saturating_sub(2 * STORE_CLOCK_TOLERANCE);
+        let undoable_for = self.plan().time_to_undelete();
         while world.now() < end {
             let known = || (format!("steward-{}", client.unique()), Known::new(undoable_for));
             let customer_key = world.dice.chance(0.5).then(|| format!("key-{}", client.unique()));
