@@ -50,6 +50,19 @@ fn a_follower_notices_a_lost_entry_by_later_ones_though_the_floor_has_gone_back(
     }
 }
 
+#[test]
+fn a_follower_finds_the_last_entry_under_its_mirror_though_the_floor_has_gone_back() {
+    plant_named_bug();
+    tell_of_deaf_follower(async |client, owner, follower| {
+        let storage = &client.fleet.world.storage;
+        let floor = storage.read(FLOOR);
+        succeed(client, owner, remove(1)).await;
+        storage.overwrite_one(&slot(NAME, 1, 1), None);
+        storage.overwrite(FLOOR, floor);
+        assert!(!answers(client, follower).await, "the deleted row is returned");
+    });
+}
+
 /// Rows are deleted one by one. The bucket then loses all those entries but the last, and the floor goes back.
 async fn lose_a_run(client: &Client, owner: usize, length: u64, last: Operation) {
     let storage = &client.fleet.world.storage;
