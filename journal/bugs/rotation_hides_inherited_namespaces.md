@@ -20,3 +20,5 @@ It is counted for every heir and both ways of handing over, and an earlier holde
 ## Attempts to break it
 
 The first fix gave an heir another tenant's longer prefix, if its forebear had once read that (heir_takes_tenant_once_read). A tester found that. Now every tenant that had it to itself must have been inherited.
+
+Another found that a tenant which shared it was dropped as a holder if it was just then between two keys, so that `erase` took its rows (erase_of_heir_takes_overlapping_tenant). It now stays one.

@@ -112,7 +112,11 @@ impl Prefixes {
                     && last_holders(holders).filter(|(_, it)| it.is_exclusive).all(hands_over)
                     && holders.values().all(|it| !it.is_present)
                 {
-                    heirs.push((long.clone(), grant.tenant, most_handovers(holders)));
+                    // A tenant that shared it may only be between two keys.
+                    let sharers =
+                        last_holders(holders).filter(|it| !hands_over(*it)).map(|it| *it.0);
+                    let next = sharers.chain([grant.tenant]);
+                    heirs.extend(next.map(|it| (long.clone(), it, most_handovers(holders))));
                 }
             }
         }

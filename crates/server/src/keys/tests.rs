@@ -436,3 +436,19 @@ fn a_reader_of_a_longer_prefix_keeps_none_of_a_departed_tenants_names_open() {
     assert!(last_reaches(&keys, &[&key("old", Access::Write, "a."), &guest], "a.b.1"));
     assert!(!last_reaches(&keys, &[&guest, &key("new", Access::Write, "a.b.")], "a.b.1"));
 }
+
+#[test]
+fn a_tenant_that_shares_an_inner_prefix_still_holds_it_after_a_handover_between_its_keys() {
+    let writer = |name, prefix| Grant::new(name, Access::Write, prefixes(&[prefix])).unwrap();
+    let (keys, labs) =
+        (Keys::new(None, None).unwrap(), writer("labs", "a.b.").allowing_overlap(true));
+    let heir = writer("heir", "a.").inheriting(vec!["old".into()]);
+    for grants in
+        [&[&writer("old", "a."), &writer("old", "a.b."), &labs][..], &[&heir], &[&heir, &labs]]
+    {
+        assert!(last_reaches(&keys, grants, "a.b.1"));
+    }
+    let inner = keys.claims().into_iter().flatten().filter(|it| it.prefix == "a.b.");
+    let latest = inner.filter(|it| it.handovers == 1).map(|it| it.tenant);
+    assert_eq!(BTreeSet::from_iter(latest), [labs.tenant, heir.tenant].into());
+}
