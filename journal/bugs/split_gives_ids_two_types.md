@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** broken promise
 - **Found by:** an independent tester of upgrades
-- **Test:** `new_namespaces_get_the_id_and_the_vector_of_the_existing_ones` in `crates/freshet/tests/cluster/import_faithful.rs`
+- **Test:** `new_namespaces_get_the_others_type_of_id_and_no_other_type_of_vector_unasked` in `crates/freshet/tests/cluster/import_faithful.rs`
 
 ## How it showed
 

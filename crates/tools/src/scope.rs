@@ -94,6 +94,7 @@ mod tests {
         let claims = [("a-", 1), ("a-", 2), ("a-b-", 2), ("a-c-", 3), ("a-c-d-", 1), ("a-c-d-", 2)]
             .map(|(it, tenant)| PrefixHolder { prefix: it.into(), tenant, allows_overlap: false });
         let scope = Scope::new("a-".into(), &claims);
+        assert_eq!(scope.others, ["a-b-", "a-c-", "a-c-d-"]);
         assert_eq!(scope.doubtful, ["a-b-", "a-c-d-"]);
     }
 

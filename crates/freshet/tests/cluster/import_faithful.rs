@@ -231,7 +231,7 @@ async fn an_older_export_of_no_rows_is_imported() {
 }
 
 #[tokio::test]
-async fn new_namespaces_get_the_id_and_the_vector_of_the_existing_ones() {
+async fn new_namespaces_get_the_others_type_of_id_and_no_other_type_of_vector_unasked() {
     let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
     let row = |to| json!({"id": "abcdef00-0000-0000-0000-00000000000a", "vector": [0.5], "to": to});
     let schema = json!({"id": "uuid", "vector": {"type": "[1]f16", "ann": true}});
@@ -243,6 +243,7 @@ async fn new_namespaces_get_the_id_and_the_vector_of_the_existing_ones() {
     let file = save(&folder, "m.json", json!([row("a"), row("b"), other]).to_string());
     let line = |file| format!("import m {file} --namespace-column to --metric cosine_distance");
     tool(&cluster, &line(file)).await.failed("would round");
+    assert_eq!(cluster.client(0).query("mb", &json!({"top_k": 1})).await.unwrap().status, 404);
     let file = save(&folder, "b.json", json!([row("a"), row("b")]).to_string());
     tool(&cluster, &(line(file) + r#" --schema {"vector":"[1]f16"}"#)).await.ok();
     assert_eq!(exported(&cluster, "mb").await.0, exported(&cluster, "ma").await.0);
