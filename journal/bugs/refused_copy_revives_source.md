@@ -22,3 +22,6 @@ To end all copies into that destination was considered. It would bring the earli
 ## Attempts to break it
 
 A tester found that the destination kept the refused copy's snapshot for the next (refused_resend_keeps_snapshot), and that one request's refusal ended another's record (refusal_forgets_another_copy). The snapshot is now dropped, and the record stays if the destination knows of such another request.
+
+Another found that a quota's 403 and a 424 passed it by (copy_refused_otherwise_revives_source). They now go the same way.
+A third found that the destination knew of another request only once that had its snapshot. It is now noted before the source is asked.

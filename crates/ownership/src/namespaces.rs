@@ -334,8 +334,10 @@ impl Namespaces {
         call: &Call,
         request: &CopyRequest,
         identity: Identity,
+        refusal: Option<Error>,
     ) -> Result<WriteOutcome, Failure> {
-        Box::pin(copy::copy(&self.registry, &self.local_indexer, call, request, identity)).await
+        Box::pin(copy::copy(&self.registry, &self.local_indexer, call, request, identity, refusal))
+            .await
     }
 
     /// The same for a copy that its client polls, with the time at which it ended.

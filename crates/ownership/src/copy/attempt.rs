@@ -43,8 +43,10 @@ pub(crate) async fn copy(
     call: &Call,
     request: &CopyRequest,
     identity: Identity,
+    refusal: Option<Error>,
 ) -> Result<WriteOutcome, Failure> {
     let mut attempt = Attempt::begin(registry, local, (call, request), identity).await?;
+    attempt.refusal = refusal;
     attempt.renew_token().await?;
     attempt.run().await
 }
@@ -179,8 +181,15 @@ impl<'a> Attempt<'a> {
         if let Some(outcome) = owner.earlier_outcome(&self.renewed_call(), self.identity).await? {
             return Ok(Staging::Repeat(outcome));
         }
-        self.refusal.clone().map_or(Ok(()), Err)?;
-        let new = self.choose_snapshot(&turn).await?;
+        if self.identity.stored_key().is_none() {
+            turn.note_keyless(self.request);
+        }
+        self.or_call_off(&mut turn, self.refusal.clone().map_or(Ok(()), Err)).await?;
+        let new = match self.choose_snapshot(&turn).await {
+            shut @ Err(Error::KeyRefused(_)) => self.or_call_off(&mut turn, shut).await?,
+            // Its other refusals may be of a request that came too late, which must not cost the first its copy.
+            chosen => chosen?,
+        };
         if new.is_none() && turn.staged.is_complete() {
             return Ok(Staging::Complete(turn));
         }
@@ -190,7 +199,6 @@ impl<'a> Attempt<'a> {
         let (documents, properties) = owner.tenure().read(owner.replica(), deadline, look).await?;
         self.or_call_off(&mut turn, self.check_destination(&documents, &properties)).await?;
         if let Some(snapshot) = &new {
-            turn.has_displaced |= self.shares_its_id(&turn);
             turn.life = snapshot.source.life().zip(snapshot.copy.clone());
             (turn.taken_for, turn.unstaged) = (Some(self.signature()), new);
         }
@@ -301,26 +309,21 @@ impl<'a> Attempt<'a> {
         result: Result<T, impl Into<Failure>>,
     ) -> Result<T, Failure> {
         let result = result.map_err(Into::into);
-        if matches!(&result, Err(Failure::Error(error)) if Refusal::of(error).is_some())
+        if matches!(&result, Err(Failure::Error(error)) if Refusal::of(error).is_some() || matches!(error, Error::KeyRefused(_)))
             && self.identity.stored_key().is_none()
             && self.request.kind != CopyKind::Undelete
             && self.registry.context.cluster.view().roster.is_on(FORMAT_7)
-            && !self.shares_its_id(progress)
         {
             if !progress.has_displaced {
                 let copy = self.owned.owner.any_copy_id(self.identity).await;
                 call_off(self.registry, &self.request.source, copy).await?;
+                progress.keyless = None;
             }
             if progress.taken_for == Some(self.signature()) {
                 *progress = Progress::default();
             }
         }
         result
-    }
-
-    /// Whether `progress` is that of another request with no key, which the source knows by the same id.
-    fn shares_its_id(&self, progress: &Progress) -> bool {
-        matches!(&progress.taken_for, Some((other, None)) if other.source == self.request.source && other != self.request)
     }
 
     /// Has the source lend whatever segments the staged copy has not copied.

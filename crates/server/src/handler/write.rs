@@ -57,10 +57,12 @@ impl Owner {
                 finished_at = Some(stamp);
                 outcome
             }
+            (refusal, api::Write::Copy(copy)) => {
+                namespaces.copy(call, &copy, identity, refusal).await?
+            }
             // It may be an earlier attempt at this very write that reached the limit.
             (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
             (None, api::Write::Batch(batch)) => namespaces.write(call, batch, identity).await?,
-            (None, api::Write::Copy(request)) => namespaces.copy(call, &request, identity).await?,
         };
         facts.details().note_outcome(&outcome);
         let total = work.attempt.waited + (self.host.now() - work.began);

@@ -7,7 +7,7 @@ use freshet_model::Encryption;
 use parking_lot::Mutex;
 
 #[derive(Default)]
-pub(crate) struct CustomerKeys {
+pub struct CustomerKeys {
     by_object: Mutex<BTreeMap<String, Encryption>>,
     revoked: Mutex<BTreeSet<String>>,
 }

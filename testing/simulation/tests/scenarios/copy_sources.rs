@@ -495,3 +495,28 @@ fn the_refusal_of_another_request_costs_an_interrupted_copy_nothing() {
         assert_eq!(copy.read().await, copy.rows);
     });
 }
+
+#[test]
+fn a_copy_that_ends_with_a_424_leaves_no_deleted_source_for_the_next() {
+    tell(adjust, async |client| {
+        let (name, node) = choose_destination(client);
+        let post = async |name: &str, body| {
+            client.status_of(node, "POST", format!("/v2/namespaces/{name}"), body).await
+        };
+        let key = serde_json::json!({"mode": "customer-managed", "key_name": "k"});
+        assert_eq!(
+            post(NAME, serde_json::json!({"upsert_rows": [{"id": 1}], "encryption": key})).await,
+            200
+        );
+        let stall = client.fleet.world.hold_uploads(INDEXER);
+        assert_eq!(client.attempt(node, &name, &copy(), None, ms(2_000)).await, Attempt::Unknown);
+        client.fleet.world.storage.customer_keys.set_revoked("k", true);
+        drop(stall);
+        sleep(ms(12_000)).await;
+        assert_eq!(post(&name, serde_json::json!({"copy_from_namespace": NAME})).await, 424);
+        client.fleet.world.storage.customer_keys.set_revoked("k", false);
+        sleep(ms(12_000)).await;
+        client.perform(NAME, Operation::Delete).await;
+        assert_eq!(post(&name, serde_json::json!({"branch_from_namespace": NAME})).await, 404);
+    });
+}
