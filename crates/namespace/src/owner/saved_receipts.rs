@@ -125,10 +125,13 @@ pub(crate) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receip
     let read = if head.failed_opens.have_outlasted_receipts() {
         // Reading that log may be what kills nodes.
         None
-    } else if tenure.unloaded_since + window <= tenure.age() {
-        host.timeout(EXPIRED_LOG_PATIENCE, read).await.ok().and_then(Result::ok)
     } else {
-        Some(read.await?)
+        // The receipts may expire while they are being read.
+        let left = || (tenure.unloaded_since + window).0.saturating_sub(tenure.age().0);
+        match host.timeout(left() + EXPIRED_LOG_PATIENCE, read).await {
+            Ok(Err(error)) if !left().is_zero() => return Err(error),
+            read => read.ok().and_then(Result::ok),
+        }
     };
     let Some(UnloadedReceipts { receipts, unread_entry }) = read else {
         return Ok(vec![Receipt::gap(Gap::Expired, tenure.age())]);
