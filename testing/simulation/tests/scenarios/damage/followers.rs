@@ -195,6 +195,30 @@ fn a_probe_loads_no_entry_in_doubt_for_which_its_node_has_no_memory() {
 }
 
 #[test]
+fn a_deaf_follower_answers_from_no_entry_for_which_its_node_has_no_memory() {
+    for (limit_bytes, complaint) in [(1 << 30, "it has room"), (4 << 20, "it has none")] {
+        tell_of_deaf_follower(async |client, owner, follower| {
+            succeed(client, owner, upsert(client, [BALLAST_ID], 1)).await;
+            let gauge =
+                Gauge { resident_bytes: || Some(0), crowded_limit_bytes: limit_bytes, limit_bytes };
+            client.fleet.node(follower).unwrap().namespaces().memory().set_gauge(gauge);
+            let patch =
+                json!({"patch_rows": [{"id": BALLAST_ID, "ballast": "-".repeat(6_000_000)}]});
+            let status = client.status_of(owner, "POST", format!("/v2/namespaces/{NAME}"), patch);
+            assert_eq!(status.await, 200);
+            let mut has_answered = false;
+            for _ in 0..5 {
+                let query = Operation::Read(Query::Among(vec![5]));
+                let attempt = client.try_follower(follower, NAME, query, ms(3_000)).await;
+                has_answered |= matches!(attempt, Attempt::Answered(_));
+                sleep(ms(1_000)).await;
+            }
+            assert_eq!(has_answered, limit_bytes > 6_000_000, "{complaint}");
+        });
+    }
+}
+
+#[test]
 fn a_gap_that_a_paused_owner_left_costs_a_probe_no_round_trip() {
     // Without a lease the owner gets 300 ms first.
     for (lease, limit) in [(ms(1_000), ms(260)), (ms(0), ms(720))] {
