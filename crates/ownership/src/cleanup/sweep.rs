@@ -36,6 +36,7 @@ use crate::peer::{self, Message};
 use crate::registry::Registry;
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::places::CONCURRENT_SWEEPS;
+use crate::registry::sweep_order::Urgency;
 
 /// How long a sweep waits for one namespace to open.
 const OPEN_LIMIT: Duration = Duration::from_secs(30);
@@ -53,6 +54,10 @@ const MIN_SWEEP_PAUSES: u32 = 4;
 
 /// Of more, a sweep keeps the most urgent half, and is followed by another.
 const MAX_NAMESPACES: usize = 50_000;
+
+/// Work that is due has a deadline, so a sweep tries to do it in so many rounds of visits, up to a limit on those.
+const ROUNDS_FOR_DUE_WORK: usize = 8;
+const MAX_CONCURRENT_VISITS: usize = 64;
 
 /// Sweeps the namespaces that fall to this node.
 pub(crate) struct Sweeper {
@@ -94,10 +99,11 @@ impl Sweeper {
         let shortest = MIN_SWEEP_TIME.max(settings.grace * MIN_SWEEP_PAUSES);
         let (count, end) =
             (namespaces.len(), host.now() + shortest.max(settings.collect_within() / 4));
+        let width = self.count_due(&namespaces) / ROUNDS_FOR_DUE_WORK;
         let visits = stream::iter(namespaces)
             .take_while(|_| ready(host.now() < end))
             .map(|(name, markers)| self.visit_anywhere(name, markers))
-            .buffer_unordered(CONCURRENT_SWEEPS);
+            .buffer_unordered(width.clamp(CONCURRENT_SWEEPS, MAX_CONCURRENT_VISITS));
         Ok(visits.filter(|is_done| ready(*is_done)).count().await == count && is_all)
     }
 
@@ -139,6 +145,12 @@ impl Sweeper {
         let now = self.registry.context.host.wall_time();
         namespaces.sort_by_cached_key(|(name, markers)| order.rank(name, markers, now));
         namespaces
+    }
+
+    fn count_due(&self, namespaces: &[(Name, Vec<Marker>)]) -> usize {
+        let (order, now) =
+            (self.registry.sweep_order.lock(), self.registry.context.host.wall_time());
+        namespaces.iter().filter(|(name, it)| order.rank(name, it, now).0 == Urgency::Due).count()
     }
 
     fn is_preferred(&self, name: &Name) -> bool {

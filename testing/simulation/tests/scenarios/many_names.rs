@@ -141,3 +141,38 @@ fn a_restored_namespace_is_listed_among_deleted_names() {
         },
     );
 }
+
+/// Creates and deletes 40 namespaces a second on one node. Of their 3,000 objects with rows, it counts those that
+/// outlast the deadline.
+fn count_overdue_after_a_churn() -> usize {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.nodes, plan.settings.grace) = (1, ms(200));
+        (plan.settings.purge_within, plan.settings.idle_release) = (ms(60_000), ms(1_000));
+        let client = Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        let live_briefly = async |number: u64| {
+            sleep(ms(25 * number)).await;
+            write(&client, &format!("brief-{number}")).await;
+            client.manage("DELETE", path(&format!("brief-{number}")), Value::Null).await;
+        };
+        join_all((0..1_500).map(live_briefly)).await;
+        sleep(ms(120_600)).await;
+        let objects = world.storage.objects.contents();
+        let has_rows =
+            |key: &str, bytes| key.contains("/segments/") || key.contains("/log/") && bytes > 128;
+        objects.iter().filter(|(key, body)| has_rows(key, body.len())).count()
+    });
+    told.unwrap()
+}
+
+#[test]
+fn sweeps_hurry_when_much_work_is_due() {
+    assert!(count_overdue_after_a_churn() < 750);
+}
+
+#[test]
+#[should_panic(expected = "known bug sweeps_fall_behind")]
+fn the_rows_of_a_fast_churn_of_names_leave_the_bucket_by_their_deadline() {
+    assert_eq!(count_overdue_after_a_churn(), 0, "known bug sweeps_fall_behind");
+}
