@@ -152,6 +152,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Independent testers after `format-6`](testers-after-format-6.md)
 - [Trying to break the newest features](breaking-new-features.md)
 - [An hour's search for leaks](soak.md)
+- [The known crashes and hangs, and their leads](leads-of-hangs.md)
 - [Following the manual as a newcomer](reading-the-manual.md)
 - [Trying to break sponsors and the sieve](breaking-sponsors-and-sieve.md)
 - [Counting costs instead of timing them](counted-costs.md)

@@ -29,13 +29,13 @@ An independent reader found these 35 at `f7ab0146`. The ids are those of [the pr
 | 22 | Is every 401 logged? | K18 | Beyond 100 a second they are counted in a `gap` line, as K18 says. The help and the table of levels now agree with it |
 | 23 | Does a branch take its own space? | N3, N14, N18 | A legal hold does after its call has returned. **Open** for N14: the hold of a damaged source gets no 500, since by N18 its call waits for no segment |
 | 24 | Who may give a copy `"read_only": false` | N20, K1 | An admin key. The table of access now has that, retention and `undelete` |
-| 25 | Limitations that "break no promise" | N7, N8, N15, N17, L16, B1 | That claim is gone, and the retention and `undelete` were fixed earlier. **Open:** the list call behind a million deleted names, memory under churn, and one write after a rollback |
+| 25 | Limitations that "break no promise" | N7, N8, N15, N17, L16, B1 | That claim is gone, and the retention and `undelete` were fixed earlier. **Open:** the list call behind a million deleted names, [a fast churn](bugs/sweeps_fall_behind.md), and one write after a rollback |
 | 26 | "No process crashes" | L1 | It stands. The other pages say how a bug that broke it would be contained |
 | 27 | Can any process be killed at any time? | L26, L30 | Any one or two, even of three (`whichever_of_only_three_processes_is_left_takes_writes_within_five_seconds`). Three at once can hold writes up, and every page now says "two of its sponsors" |
 | 28 | The chart repeats `--create-cluster` | S3, T25 | It does, until its first upgrade. Its prefix cannot change before then, and no cluster is created where there are namespaces. The guide now says so |
-| 29 | Are the limits on namespaces firm? | F27, K8 | **Open.** Writes that race can pass a key's limits, and a `--max-open-namespaces` under 72 can be passed by nine |
-| 30 | Do the largest writes fit in 4 GiB? | L36, W17 | **Open.** Not tried. By the page's own figures, a write of 512 MB does not |
-| 31 | Does work stop within milliseconds? | L17 | **Open** for the few steps that cannot be interrupted. It stops after them |
+| 29 | Are the limits on namespaces firm? | F27, K8 | **[Open](bugs/limits_overshot.md).** Writes that race can pass a key's limits, and a `--max-open-namespaces` under 18 can be passed by nine |
+| 30 | Do the largest writes fit in 4 GiB? | L36, W17 | **Open.** [By trial](leads-of-hangs.md), one of seven bodies of about 500 MB does. The others get a 413, and none harms the node |
+| 31 | Does work stop within milliseconds? | L17 | [The longest sorts do now](bugs/steps_cannot_be_stopped.md). **Open** for the few other steps that cannot be interrupted, such as freeing memory |
 | 32 | Must `vector` have `ann`? | W14 | If it is declared at all, by trial. The page on writing was wrong |
 | 33 | Do warm queries wait for the bucket? | F6, F12 | Only with neither sponsors nor a lease. The alert's comment and the page on sizing now say so |
 | 34 | An indexer's default memory | T24 | A quarter of the limit. The example and the chart now say so |

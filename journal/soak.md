@@ -17,8 +17,12 @@ Whoever ran the first four had written none of the product. Memory is the oldest
 | `8d20faed` | 60 | 198 | 539,656 | 106, 111, 115 | Passed |
 | `3a857c92` | 28 | 97 | 250,342 | 96, 102, 109 | **Failed,** on markers and receipts |
 | `046e20e0` | 60 | 209 | 463,477 | 113, 122, 128 | **Failed,** on the second node's memory: 102, 115, 127 |
+| `c9951314` | 60 | 204 | 268,463 | 106, 113, 121 | **Failed,** on [digests](bugs/digests_pile_up.md) |
 
-A developer ran that of `046e20e0`, on a busy machine. Its cause was not traced.
+A developer ran those from `046e20e0` on, on a busy machine.
+
+**The slow rise of memory seems to be the allocator's.** A build of `c9951314` was soaked for 28 minutes under jemalloc's heap profiler. Two nodes' live bytes stayed between 48 and 64 MB with no trend, and their
+resident memory at about 75 MB, where mimalloc's went from 104 to 118. Small nodes' threads now give their pages up sooner. That lowers the level by 5 to 10 MB, but does not end the rise.
 
 **The run of `3a857c92` was neither repeated nor judged again.** Its markers went from 1,393 to 2,030, and its objects of receipts from 2,065 to 2,514, while deletions came only 7% faster.
 Both were level in its last ten minutes. In the hour of `78d26876`, five-minute medians wandered between 1,355 and 1,993, and between 2,215 and 2,499. So thirds of seven minutes may be too short,
@@ -60,3 +64,6 @@ The census also explains that node's pool, which levelled off at about 350.
 The guess that this was all was wrong: past 90,000 names, each still cost about 0.2 kB. So the last run numbered its names, and searched a node's memory for them. Names that had left it came back, all at once, as if by a listing.
 At 200 deleted namespaces a second, sweeps fall behind: the first name still had a marker after 17 minutes. **Each node's sweep lists every marker into memory,** so memory grows with that backlog. That is not fixed, and is now a known limitation.
 At the soak's two deletions a second the markers stay at about 1,700, so its own slow rise is more likely those bounded tables. That was not shown.
+
+A debug build with [faster sweeps](bugs/sweeps_fall_behind.md) ran for 30 minutes with no faults, at about 40 new names a second. Its memory was 158, 167 and 168 MB, and another node's 128, 153 and 145.
+**It failed** by the soak's rules, since markers and receipts kept growing.
