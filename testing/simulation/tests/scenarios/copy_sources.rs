@@ -516,7 +516,12 @@ fn a_copy_that_ends_with_a_424_leaves_no_deleted_source_for_the_next() {
         assert_eq!(post(&name, serde_json::json!({"copy_from_namespace": NAME})).await, 424);
         client.fleet.world.storage.customer_keys.set_revoked("k", false);
         sleep(ms(12_000)).await;
-        client.perform(NAME, Operation::Delete).await;
+        assert_eq!(
+            client
+                .status_of(node, "DELETE", format!("/v2/namespaces/{NAME}"), serde_json::json!({}))
+                .await,
+            200
+        );
         assert_eq!(post(&name, serde_json::json!({"branch_from_namespace": NAME})).await, 404);
     });
 }
