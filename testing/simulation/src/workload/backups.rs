@@ -65,7 +65,12 @@ impl Workload {
             if is_in(first_life) {
                 last_in_life = began;
             }
-            match client.send_numbered(node, backup, copy, retry_count, patience).await {
+            let attempt = client.send_numbered(node, backup, copy, retry_count, patience).await;
+            if attempt == Attempt::Unknown {
+                // It may have begun to copy a namespace that was created while it ran.
+                first_life = first_life.or(self.life_of(source));
+            }
+            match attempt {
                 Attempt::Answered(Answer::Yes)
                     if retry_count > 0
                         && self.plan().deletes_namespaces()
