@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 617: 17 open, 24 partly fixed, 575 fixed, 1 refuted.
+There are 621: 17 open, 25 partly fixed, 578 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -49,6 +49,7 @@ There are 617: 17 open, 24 partly fixed, 575 fixed, 1 refuted.
 | [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | open | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
 | [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
+| [sweeps_fall_behind](sweeps_fall_behind.md) | partly fixed | broken promise | Under a fast churn of names, deleted rows outlast their deadline |
 | [ack_after_rollback](ack_after_rollback.md) | fixed | lost data | An owner went on acknowledging writes after its namespace had been rolled back |
 | [adopt_turns_features_off](adopt_turns_features_off.md) | fixed | lost data | The repair of an old roster turned features off, and so undo |
 | [async_delete_applied_twice](async_delete_applied_twice.md) | fixed | lost data | One deletion by the asynchronous Python SDK took effect twice, and erased acknowledged writes |
@@ -404,6 +405,7 @@ There are 617: 17 open, 24 partly fixed, 575 fixed, 1 refuted.
 | [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
 | [delete_refused_over_quota](delete_refused_over_quota.md) | fixed | lost service | A key over its `max_namespace_bytes` could not delete rows if its write also had an empty list of upserts |
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
+| [deletion_outwaits_its_receipts](deletion_outwaits_its_receipts.md) | fixed | lost service | A damaged namespace's deletion went on waiting for receipts that had expired |
 | [deletion_refused_for_long](deletion_refused_for_long.md) | fixed | lost service | A damaged namespace could not be deleted for far more than five minutes while listings failed |
 | [dev_with_fewer_nodes](dev_with_fewer_nodes.md) | fixed | lost service | After a reboot, `freshet dev` with fewer nodes took no writes to most namespaces |
 | [entry_beside_seal](entry_beside_seal.md) | fixed | lost service | The loss of an unacknowledged entry that had a seal beside it made its namespace answer 500 |
@@ -425,6 +427,7 @@ There are 617: 17 open, 24 partly fixed, 575 fixed, 1 refuted.
 | [given_up_openings_never_end](given_up_openings_never_end.md) | fixed | lost service | After an outage, small nodes read logs without end |
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
 | [handover_not_seen_in_head](handover_not_seen_in_head.md) | fixed | lost service | A successor that was not told of its handover no longer recognised it in the head |
+| [idle_spread_namespace_searched_alone](idle_spread_namespace_searched_alone.md) | fixed | lost service | The first query to an idle spread namespace was searched by one node alone |
 | [import_window_overestimated](import_window_overestimated.md) | fixed | lost service | An import that took its link for faster than it was gave up |
 | [indexer_witness_blocks_failover](indexer_witness_blocks_failover.md) | fixed | lost service | When only an indexer bridged a partition, nobody was evicted and nothing was relayed |
 | [indexers_evict_all_nodes](indexers_evict_all_nodes.md) | fixed | lost service | Indexers that could not reach the nodes evicted them all, again and again |
@@ -485,6 +488,7 @@ There are 617: 17 open, 24 partly fixed, 575 fixed, 1 refuted.
 | [refusal_closes_connection](refusal_closes_connection.md) | fixed | lost service | A large conditional PUT was never settled if the store refused it by closing the connection |
 | [refusals_stop_writes](refusals_stop_writes.md) | fixed | lost service | Without a lease, fifteen refused requests a second stalled a namespace's writes |
 | [refused_witness_evicts_node](refused_witness_evicts_node.md) | fixed | lost service | A node that refused two peers was evicted again and again, though another reached it |
+| [rejoins_without_its_pulse](rejoins_without_its_pulse.md) | fixed | lost service | After every pulse was lost, nodes rejoined too soon and were evicted again |
 | [released_before_its_fold](released_before_its_fold.md) | fixed | lost service | Beyond `--max-open-namespaces`, some namespaces were never indexed |
 | [reload_fails_for_a_day](reload_fails_for_a_day.md) | fixed | lost service | An SDK that loaded the same rows again within a day got a final error after each 429 |
 | [reopened_spread_becomes_one_segment](reopened_spread_becomes_one_segment.md) | fixed | lost service | An idle spread namespace was merged into one segment |
