@@ -18,8 +18,10 @@ Whoever ran the first four had written none of the product. Memory is the oldest
 | `3a857c92` | 28 | 97 | 250,342 | 96, 102, 109 | **Failed,** on markers and receipts |
 | `046e20e0` | 60 | 209 | 463,477 | 113, 122, 128 | **Failed,** on the second node's memory: 102, 115, 127 |
 | `c9951314` | 60 | 204 | 268,463 | 106, 113, 121 | **Failed,** on [digests](bugs/digests_pile_up.md) |
+| `b46d99c1` | 60 | 209 | 403,766 | 102, 109, 113 | **Failed,** on markers (1,495 to 2,012) and receipts (2,022 to 2,532) |
 
-A developer ran those from `046e20e0` on, on a busy machine.
+A developer ran those from `046e20e0` on, on a busy machine. In that of `b46d99c1`, both counts rose for 15 minutes from when a full test run began beside it, and no further.
+Deletions came no faster, and the cause was not traced. So no hour has passed since `8d20faed`.
 
 **The slow rise of memory seems to be the allocator's.** A build of `c9951314` was soaked for 28 minutes under jemalloc's heap profiler. Two nodes' live bytes stayed between 48 and 64 MB with no trend, and their
 resident memory at about 75 MB, where mimalloc's went from 104 to 118. Small nodes' threads now give their pages up sooner. That lowers the level by 5 to 10 MB, but does not end the rise.
@@ -66,4 +68,4 @@ At 200 deleted namespaces a second, sweeps fall behind: the first name still had
 At the soak's two deletions a second the markers stay at about 1,700, so its own slow rise is more likely those bounded tables. That was not shown.
 
 A debug build with [faster sweeps](bugs/sweeps_fall_behind.md) ran for 30 minutes with no faults, at about 40 new names a second. Its memory was 158, 167 and 168 MB, and another node's 128, 153 and 145.
-**It failed** by the soak's rules, since markers and receipts kept growing.
+**It failed** by the soak's rules, since markers and receipts kept growing. It failed on the log's objects and on a pool too.
