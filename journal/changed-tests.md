@@ -386,7 +386,7 @@ These came after that review, and the reasons are their author's.
 
 ## Since `c9951314`
 
-Someone who wrote none of these read each, up to `7bb79dbd`, and ran none. The first three rows judge earlier changes that nobody had checked.
+Someone who wrote none of these read each, up to `b70533e6` and `27db1929`, and ran none. The first three rows judge earlier changes that nobody had checked.
 A test is called new if it was added after `c9951314`.
 
 | Commit | What changed | Verdict |
@@ -399,13 +399,13 @@ A test is called new if it was added after `c9951314`.
 | `d8548954`, `297118bc`, `a6d1a7a3` a claim lists once | No listing became exactly one in the simulation. Real processes may make two, and one more for each 5 s | **Looser**, on purpose. Listings still take hours in the second test, so no request may wait for one. A new story holds a takeover to 5 s beside held listings |
 | `d8548954`, `734aa04e` (the stories of damage) | Two expected failures must pass. A write to a name that lost every trace must get a 500 after a restart. One story hides a whole epoch's log, where it hid one entry | Stricter, and as strict for the last, whose assertions are the same. A story in `recovery.rs` still covers a write that gets through. Both bugs are still expected to fail in a running cluster |
 | `c50f2c9d` count the round trip in which a write now raises the floor | Writes get one more round trip. Under a budget of PUTs, 300 ms became 450 ms, and 900 ms became 1,200 ms | **Looser**, on purpose. A busy namespace waits for the swap under way, and then for its own |
-| `c50f2c9d` (PUTs of the floor) | 15 became 80 | **Looser**, on purpose, but by more than is needed: one for each round trip makes about 65 |
-| `c50f2c9d` (the pipelined log) | 700 ms became 900 ms | **Looser**, on purpose, but in every mode. [The further trip](bugs/lost_last_entry.md#cost) is made only without sponsors |
-| `c5736ac0` (`clocks.rs`) | A new write may get one 503 from a router that learns of its freeze meanwhile | **Looser**, and no promise changed. The old story relied on the router having learnt of it by then. The five abandoned writes must still be refused |
-| `c5736ac0` (`followers.rs`) | Each write beside a paused follower is followed by 40 ms of rest | **Looser**: a lighter workload, and the old one was not shown to be wrong. The checks are the same, but none shows that the follower still skips heads |
+| `c50f2c9d` (PUTs of the floor) | 15 became 80 | **Looser**, on purpose. That was more than is needed, so `167d66e0` also requires at most one swap for each round trip, hedges apart |
+| `c50f2c9d` (the pipelined log) | 700 ms became 900 ms | **Looser**, on purpose. `167d66e0` makes it 860 ms. Its lone node has no sponsors in any mode, and so makes [the further trip](bugs/lost_last_entry.md#cost) |
+| `c5736ac0` (`clocks.rs`) | A new write may get one 503 from a router that learns of its freeze meanwhile | Mostly mended by `167d66e0`: no 503 is allowed. Still slightly **looser** than the original, with no promise changed: the write first waits up to 100 ms for the router to learn. The old story relied on its having done so |
+| `c5736ac0` (`followers.rs`) | Each write beside a paused follower is followed by 40 ms of rest | Partly mended by `167d66e0`: the rest is gone. Still **looser** than the original: each write may get one 429, and must succeed 20 ms later. A full backlog is promised that 429. The checks on deleted rows are the same |
 | `c5736ac0` (`undo.rs`) | The first write is sent once | As strict |
 | `41a76a59` let the floor follow an entry that is to be acknowledged | A fault of the seeds no longer holds floors back. A lone client makes 15 writes for 30 | As strict. With its floor held, the entry would now never be acknowledged. PUTs are counted for the same 4.5 s |
-| `5aa68d6e` a key, and a gap in the receipts, stop resends for a day | Keys and resends that had to be applied after five minutes must now be refused then. A count of reads follows a restart | Stricter about duplicates. **Looser** about availability, on purpose. Also **looser** without need: a gap is seen to end only after a restart, and the story of a key no longer requires that it takes effect once forgotten |
+| `5aa68d6e` a key, and a gap in the receipts, stop resends for a day | Keys and resends that had to be applied after five minutes must now be refused then. A count of reads follows a restart | Stricter about duplicates. **Looser** about availability, on purpose. `1c9473a8` mends two needless losses: a gap must end under a running owner, and a forgotten key must take effect. The latter stays **looser** with no indexer, where it is not checked, since the key stays in the log |
 | `b5589ebc` a finished restore that is run again fails for a namespace that was written since | The rerun must pass before the write, and fail after it | Stricter. The old test required the bug |
 | `0f827193` require a write to refuse a negated prefix | Under `Not` it must be refused, and otherwise still taken | Stricter. The old test required the bug |
 | `e2e917b8`, `5abd826c`, and not marked: `6027fd4c` | 1.5 s, 60 PUTs a second, 24,000 MiB and a margin of 3 PUTs are back. A listing must pass 17,000 names | Stricter |
@@ -425,7 +425,19 @@ A test is called new if it was added after `c9951314`.
 | `ef30c5b1` (`deletions.rs`, new) | A deletion that is dated in the future counts from now | **Looser**, and the old check was wrong: it asked for more than the promised time |
 | `ef30c5b1` (`erasure.rs`, new) | The fault ends once the hold is deleted | **Looser**, and the old test was wrong: a hold's purge must wait for its copying. With the bug the hold is never deleted, so the test would still fail |
 | `56d0f29b` (new) | A story waits six minutes before it undeletes | As strict about dates, which it is for. The old story was wrong to expect that during a gap in the receipts |
-| `c38e7e0d` (not marked) | A split import must stop at a neighbour's `f16`, and is then given that type | **Looser**, on purpose: it rounds no vector unasked. Despite its name, the test no longer shows that a vector's type is inherited |
-| `bc5b5f5d` (not marked, new) | A test of doubtful prefixes loses its assertion on those that are spared | **Looser** without need: the value changed on purpose, and the new one could be asserted |
-| `428e8223` (not marked, new) | An expected failure about a follower's memory is removed, with its bug | **Looser**. The commit says that the story did not show the bug, but not how it failed to. Nothing takes its place |
+| `c38e7e0d` (not marked) | A split import must stop at a neighbour's `f16`, and is then given that type | **Looser**, on purpose: it rounds no vector unasked. `ef10e00b` gives the test a name that says so, and requires that the refused import made no namespace |
+| `bc5b5f5d` (not marked, new) | A test of doubtful prefixes loses its assertion on those that are spared | Mended by `ef10e00b`, which asserts the new value |
+| `428e8223` (not marked, new) | An expected failure about a follower's memory is removed, with its bug | Mended by `1518c423`, and stricter: the same story is back, and must pass |
 | `acafafd6`, `d68375f7`, `fe5a5092` (not marked, new) | Three stories are staged anew | As strict or stricter |
+| `a30f7c19` a 424's twin with no count (new) | With no sign of a proxy, such a twin had to get a 409. With no key that is now an expected failure, and with a key it must get a 200. Four cases are added: three behind a proxy, and a write that was applied before its 424 | **Looser**, on purpose, and the old test was not wrong: [part of the fix was undone](bugs/twin_refused_by_key_is_applied.md#what-failed). The 200 is right for a call that is made again, but is the open bug for a twin, and no expected failure has a key. The four cases are stricter |
+| `a30f7c19` (making the call again) | That had to succeed with or without a key or a count. It is now checked only with a key and no count | **Looser** without need: nothing in this story repeats a count of 1 after its 424 |
+| `e19f4ab3` a copy may be of a life that began and ended during its first attempt | The oracle looks for the source's first life during attempts, and not only before them | **Looser**, and the old oracle was wrong: a resend is promised its source as it was at its deletion. The merge `42a4202c` kept this, and dropped the narrower `195e4982` |
+| `69863633` a deletion is promised only the time of the node that makes it | The workload and the steward require the shortest time of any node's settings | **Looser**, and the old oracle was wrong where settings differ. It is looser than needed there: a node with a longer time is held only to the shortest. Other runs are judged as before |
+| `8af9d8f8` stage a planted bug that the floor now hides from most seeds | `probe-ignores-mirror` leaves the hunt | It must still fail a test, whose story removes the first key and puts the floor back. **Looser** as a check of the seeds, and the hunt was not wrong. How many seeds it now takes is not recorded |
+| `3d622396` record the counted costs | A steady write makes 0.37 PUTs for 0.26, and 1.3 more messages. A first write has 13% more allocations and 8 messages. A cold query has 11% more allocations, a listing and one more GET | **Looser**, on purpose. The subject does not explain smaller rises: up to 2.1% in what searches read, and 0.9% in an idle second's bytes. Only the figures changed |
+| `413c377b` the story of an unread log undeletes with no key (new) | The key and its resends are gone | As strict about rows and dates. **Looser** about availability, on purpose: a gap now stops a key with no count for a day |
+| `2e3b06d1` a spread namespace must stay released | The wait of 31 s begins again if the namespace is opened, within the same 900 s | Stricter: the query now always meets a released namespace, which showed [a bug](bugs/idle_spread_namespace_searched_alone.md) |
+| `9a71d88d` no peer makes the swap of sponsors that is to be held back | Peers' swaps of the roster are refused until the owner's is caught | As strict: the refusals end before the cut, and the limit and the checks are the same |
+| `167d66e0`, `1c9473a8`, `ef10e00b`, and not marked: `1518c423` | They mend the rows above. A gap must also still hold a minute before the day is over | Stricter, but for the 429 in `followers.rs` |
+| `1f8aae39` (not marked, new) | A story deletes its source outside the checked history, and requires a 200 | As strict. The old story was wrong, since that history lacked the write |
+| `36df9633`, `c7fc53ad`, `f841e631`, `27db1929` (not marked) | They add tests, of which one is expected to fail | No existing check changed |

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Found by:** reading the code
+- **Found by:** a reader of the code
 - **Test:** `a_change_counts_only_the_attempts_that_are_in_doubt` in `crates/tools/src/remote.rs`
 
 ## How it showed

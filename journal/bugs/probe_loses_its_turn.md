@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Found by:** restoring a limit that had been raised
+- **Found by:** a developer, by restoring a limit that had been raised
 - **Test:** `the_followers_of_a_silent_owner_share_one_budget_of_probes_and_all_answer` in `testing/simulation/tests/scenarios/late_owners.rs`
 
 ## How it showed

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Found by:** a review of the known issues
+- **Found by:** a reader of the known issues
 - **Test:** `a_write_that_waits_only_for_an_operator_is_refused_at_once` in `testing/simulation/tests/scenarios/fencing.rs`
 
 ## How it showed
