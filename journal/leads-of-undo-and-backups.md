@@ -49,6 +49,6 @@ The next block's length and checksum happened to pass for two more cells, of whi
 | Backups judge a log's end apart from `verify` | [Fixed](bugs/backup_believes_false_seal.md). |
 | A restore's fold is charged by stored bytes | [Fixed](bugs/restore_overruns_memory.md). |
 | A folder's lock on NFS | [Fixed](bugs/folder_lock_on_nfs.md), but not run there. |
-| A whole upload is sent again | No bug. It sends the same bytes to the same key, and so costs only time. |
+| A whole upload is sent again | [Fixed](bugs/slow_link_stops_restore.md) where a slow link made that endless. Otherwise it costs only time. |
 
 The leads about the chart, `adopt`, the doctor and older nodes' answers are of other kinds, and are not covered here.

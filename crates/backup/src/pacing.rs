@@ -104,6 +104,11 @@ impl Pacer {
         self.repeat(key, body().len() as u64, put).await
     }
 
+    /// Stores an object in parts.
+    pub async fn put_large(&self, bucket: &Bucket, key: &str, body: &Bytes) -> Result<(), Error> {
+        self.repeat(key, body.len() as u64, || bucket.put_large_plainly(key, body.clone())).await
+    }
+
     /// Part of an object, cut short at its end.
     pub async fn get(
         &self,

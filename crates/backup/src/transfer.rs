@@ -179,6 +179,6 @@ impl Transfers {
                 .map(drop);
         }
         let _turn = acquire(&self.large_puts, 1).await;
-        bucket.put(key, body).await.map_err(failure)
+        self.uploads.put_large(bucket, key, &body).await
     }
 }

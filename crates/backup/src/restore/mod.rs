@@ -15,7 +15,7 @@ use std::time::Duration;
 use freshet_bucket::{Bucket, Swapped};
 use freshet_cluster::{Transport, read_roster};
 use freshet_format::{Feature, ObjectId};
-use freshet_model::{Error, LifeId, Name, Properties, refuse};
+use freshet_model::{Changes, Error, LifeId, Name, Properties, refuse};
 use freshet_ownership::ask_for_release;
 use freshet_storage::canary::fingerprint;
 use freshet_storage::errors::unavailable;
@@ -25,6 +25,7 @@ use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::current_head::note_used;
 use freshet_storage::lineage::floor::{Floor, SavedFloor};
 use freshet_storage::list::live_keys;
+use freshet_storage::log::read_entries;
 use freshet_storage::paths;
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::put_reminder;
@@ -211,11 +212,32 @@ impl Restorer<'_> {
         // Until the floor shows the head, its loss would go unnoticed.
         SavedFloor::default().raise(bucket, name, Floor::of(&head)).await?;
         if !head.restores.contains(restore)
-            && !is_as_restored(capture(host, bucket, name).await?, id, &image)
+            && !is_as_restored(self.capture_changes(name).await?, id, &image)
         {
             return Ok(Restored::ChangedSince);
         }
         Ok(outcome)
+    }
+
+    /// The name as it is, without the last entries of its log if they hold only receipts, as of refused writes.
+    async fn capture_changes(&self, name: &Name) -> Result<Captured, Error> {
+        let (host, bucket) = (&self.archive.host, self.bucket);
+        let mut found = capture(host, bucket, name).await?;
+        while let Some(Image { log, .. }) = &mut found.image
+            && let Some(last) = log.last()
+        {
+            // It may have been collected meanwhile, so a failure is worth another pass.
+            let read = read_entries(host, bucket, name, vec![last.position], None).await;
+            if read
+                .map_err(unavailable)?
+                .iter()
+                .any(|it| it.schema.is_some() || it.changes != Changes::default())
+            {
+                break;
+            }
+            log.pop();
+        }
+        Ok(found)
     }
 
     /// Has a sweep visit the name after `wait_ms`, unless the reminder that is `due` is still well ahead.

@@ -20,8 +20,9 @@ use crate::{Progress, StoreError};
 /// S3 allows 10,000 parts, so objects may reach 78 GiB.
 pub(super) const PART_BYTES: usize = 8 << 20;
 /// One for each try at a part. Parts are safe to resend, and one bad one should not cost the rest.
+/// The last lets the first parts share a link of 128 KiB/s.
 const PART_LIMITS: [Duration; 3] =
-    [Duration::from_secs(4), Duration::from_secs(10), Duration::from_secs(30)];
+    [Duration::from_secs(4), Duration::from_secs(10), Duration::from_secs(300)];
 /// Parts share the link, so more of them make each slower. As many are kept in flight as would take
 /// about this long, which is well within the first limit.
 const TARGET_PART_TIME: Duration = Duration::from_millis(1500);

@@ -375,6 +375,42 @@ async fn an_archive_of_f7ab0146_is_restored_added_to_and_erased_from() {
 }
 
 #[tokio::test]
+async fn a_refused_write_does_not_fail_a_restore_that_is_repeated() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    cluster.indexer(0).terminate().await;
+    create(&cluster, ["cases"]).await;
+    tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    let restore = format!("restore --from {archive} cases --as back");
+    tool(&cluster, &restore).await.ok();
+    let (client, write) =
+        (cluster.client(0).with_header("idempotency-key", "k"), r#"{"deletes":["text"]}"#);
+    let refusal =
+        crate::fixture::settled(async || client.send("POST", "/v2/namespaces/back", write).await);
+    assert_eq!(refusal.await.status, 400);
+    tool(&cluster, &restore).await.ok();
+}
+
+#[tokio::test]
+async fn a_large_segment_is_restored_over_a_slow_link() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let (client, archive) = (cluster.client(0), folder.0.path().display());
+    let mut table = Table::new("cases", 2048);
+    table.upsert(&client, 0..4200, 1).await;
+    table.until_indexed(&client).await;
+    let segments = cluster.objects("namespaces/cases/segments/").await.unwrap();
+    assert!(segments.values().any(|bytes| *bytes >= freshet_bucket::LARGE_PUT_BYTES as u64));
+    tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    let slow = Profile { link_mb_s: Some(2.5), ..Profile::default() };
+    cluster
+        .set_faults(&Faults { clients: [("tool".into(), slow)].into(), ..Faults::default() })
+        .await
+        .unwrap();
+    tool(&cluster, &format!("restore --from {archive} cases --as back")).await.ok();
+    assert_eq!(client.metadata("back").await.unwrap().ok().unwrap()["approx_row_count"], 4200);
+}
+
+#[tokio::test]
 async fn a_restore_fails_for_a_drills_copy_that_has_changed_since() {
     let ((lost, standby), folder) = (tokio::join!(start(1), start(1)), Folder::new());
     let (client, archive) = (standby.client(0), folder.0.path().display());

@@ -417,3 +417,28 @@ fn a_purged_row_leaves_the_backups_though_its_namespace_is_left_out() {
         },
     );
 }
+
+#[test]
+fn a_purge_outlasts_the_late_upload_of_a_killed_restore() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let (storage, sent) = (&client.fleet.world.storage, std::sync::OnceLock::new());
+            let restore = restore_with_a_pause(client, async |segment| {
+                sleep(ms(1_000)).await;
+                sent.set((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
+                storage.overwrite(segment, None);
+                sleep(HOUR).await;
+            });
+            assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
+            let (segment, body) = sent.into_inner().unwrap();
+            client.attempt(0, "restored", &Operation::Purge, None, CALM_PATIENCE).await;
+            sleep(ms(20_000)).await;
+            storage.overwrite(&segment, Some(body));
+            assert_eq!(super::erasure::purge_status(client, "restored").await["is_purging"], true);
+            sleep(ms(30_000)).await;
+            assert!(storage.read(&segment).is_none());
+        },
+    );
+}

@@ -56,7 +56,7 @@ pub struct Collector {
     pub(super) doubt: Doubt,
     /// The slots of our epoch in which such a PUT may land, and until when.
     pub(super) doubted_slots: Mutex<BTreeMap<Position, Instant>>,
-    /// When an output last ended whose PUT may have been one of those.
+    /// When an output or a reservation last ended whose PUT may have been one of those.
     pub(super) output_doubted_at: Mutex<Option<Instant>>,
     /// The markers that the last purge waited for, and when each was first seen.
     pub(super) markers_seen_at: Mutex<BTreeMap<ObjectId, Instant>>,
@@ -351,6 +351,12 @@ impl Collector {
     /// passed, segments, receipts, a checkpoint and what restore points kept.
     pub(crate) fn discard_replaced(&self, old: &Head, new: &Head, entries: &[TailEntry]) {
         let context = &self.tenure.context;
+        // The restore may have been killed with a PUT on its way.
+        if old.restore_points.reserved_epoch().is_some()
+            && new.restore_points.reserved_epoch().is_none()
+        {
+            *self.output_doubted_at.lock() = Some(context.host.now());
+        }
         let mut parts: Vec<Part> = entries.iter().map(|entry| Part::Log(entry.position)).collect();
         assert!(
             entries.iter().all(|entry| entry.position < new.position),
