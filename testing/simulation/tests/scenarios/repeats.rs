@@ -249,13 +249,16 @@ async fn twin_of_a_424(client: &Client, headers: &[(&str, &str)], was_applied: b
     assert_eq!(post(&[], row(1 + u64::from(was_applied))).await, 200);
     assert_eq!(delete("before").await, 200);
     set_revoked(true).await;
+    assert_eq!(post(&[(COUNT, "1")], row(3)).await, 424);
     assert_eq!(post(headers, row(2)).await, 424);
     set_revoked(false).await;
     if !was_applied {
         assert_eq!(delete("after").await, 200);
     }
     let first = headers.iter().map(|&(name, it)| (name, if name == COUNT { "0" } else { it }));
-    post(&Vec::from_iter(first), row(2)).await
+    let status = post(&Vec::from_iter(first), row(2)).await;
+    assert_eq!(post(&[(COUNT, "1")], row(3)).await, 200, "a call that got a 424 can be made again");
+    status
 }
 
 const COUNT: &str = "x-stainless-retry-count";
