@@ -61,6 +61,22 @@ Leads that nobody followed: a rival restore's orphans can lie outside the custom
 | Tester of | Finds | What held |
 |---|---|---|
 | Imports, prefixes, erasure and refused copies | Eleven: seven came from fixes, and four were holes. Two were left, as their bugs' files say | About 80 ordinary files. Ordinary copies and holds |
+| Resends, the floor and old heads | Seven: two came from the receipt of a 424, and five were holes. Two of those [are left](bugs/twin_refused_by_key_is_applied.md) | Two SDKs and plain clients, behind a proxy and through restarts. Five fault runs of the commit path. A full restart with 600 namespaces |
+| Backups, purges and prefixes | Four, of which one lost data, and a fix that had not worked. One is as designed: `erase` spares a prefix that a guest once shared | Upgrades and rollbacks from real builds of `f7ab0146` and `e61725e3` (seeds 71, 72). 145 backups and 435 restores under faults |
+| Digests, throttling and recovery | Three, of which [one](bugs/restarts_starve_purge.md) came from a fix | 16,000 resends over five minutes old. 20 pairs of wrong clocks. Copies of the bucket, but for a frozen clock under a lease |
+
+The records were checked again after all but the last few fixes.
+
+| Seeds | Checker | Result |
+|---|---|---|
+| 920001, 920003, 830002 | newer, with sponsors, revocations and known resends, and with a lease | held |
+| 920002 | newer, with neither | failed: `slow_clock_refuses_past_as_of` |
+| 810003, 830001 | newer | failed: `innocent_resend_refused`. The second also met a fault of the receipt of a 424, since mended |
+| 810017 | newer, with known resends | failed: 13 refusals after a deletion under a revoked key, and a duplicate's 404 for a 400 |
+| 920004-920006 | older, in all three modes | failed: `innocent_resend_refused`, nine times. In one, a pause may have counted as a death |
+
+Leads that nobody followed: `verify --backup` fails on a backup of no namespaces; a duplicate fetch of a finished copy may
+delay its source's purge by five minutes.
 
 ## What the fixes cost the headline
 

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 621: 17 open, 25 partly fixed, 578 fixed, 1 refuted.
+There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -31,6 +31,7 @@ There are 621: 17 open, 25 partly fixed, 578 fixed, 1 refuted.
 | [misled_pair_stops_sound_node](misled_pair_stops_sound_node.md) | open | lost service | Two nodes on a copy of the bucket stop the one that is still on the original |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
+| [slow_clock_refuses_past_as_of](slow_clock_refuses_past_as_of.md) | open | lost service | An owner whose clock is over 5 s slow refuses a recent `as_of` as being in the future |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [two_losses_after_a_restart](two_losses_after_a_restart.md) | partly fixed | lost service | Two losses just after the survivor has rejoined across a split need an operator |
@@ -488,12 +489,14 @@ There are 621: 17 open, 25 partly fixed, 578 fixed, 1 refuted.
 | [refusal_closes_connection](refusal_closes_connection.md) | fixed | lost service | A large conditional PUT was never settled if the store refused it by closing the connection |
 | [refusals_stop_writes](refusals_stop_writes.md) | fixed | lost service | Without a lease, fifteen refused requests a second stalled a namespace's writes |
 | [refused_witness_evicts_node](refused_witness_evicts_node.md) | fixed | lost service | A node that refused two peers was evicted again and again, though another reached it |
+| [refused_write_fails_repeated_restore](refused_write_fails_repeated_restore.md) | fixed | lost service | A refused write made a repeated restore say that its namespace had changed |
 | [rejoins_without_its_pulse](rejoins_without_its_pulse.md) | fixed | lost service | After every pulse was lost, nodes rejoined too soon and were evicted again |
 | [released_before_its_fold](released_before_its_fold.md) | fixed | lost service | Beyond `--max-open-namespaces`, some namespaces were never indexed |
 | [reload_fails_for_a_day](reload_fails_for_a_day.md) | fixed | lost service | An SDK that loaded the same rows again within a day got a final error after each 429 |
 | [reopened_spread_becomes_one_segment](reopened_spread_becomes_one_segment.md) | fixed | lost service | An idle spread namespace was merged into one segment |
 | [repeated_pauses_starve_queries](repeated_pauses_starve_queries.md) | fixed | lost service | A node that was paused again and again answered no query |
 | [requests_set_a_backlog_aside](requests_set_a_backlog_aside.md) | fixed | lost service | A sound namespace was set aside because requests held its new owner's memory |
+| [restarts_starve_purge](restarts_starve_purge.md) | fixed | lost service | A purge never ended while its namespace changed owner more often than every 40 s |
 | [restored_types](restored_types.md) | fixed | lost service | A restored backup did not serve namespaces with names such as `cases.json` |
 | [revoked_key_keeps_connections](revoked_key_keeps_connections.md) | fixed | lost service | A revoked key's clients kept its tenant's connections |
 | [roster_reads_keep_store_saturated](roster_reads_keep_store_saturated.md) | fixed | lost service | Reads of the roster kept a slow store saturated |
@@ -507,6 +510,7 @@ There are 621: 17 open, 25 partly fixed, 578 fixed, 1 refuted.
 | [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
 | [sleeper_loses_its_pulse](sleeper_loses_its_pulse.md) | fixed | lost service | A node that was away for hours never served again if no peer was left |
 | [slow_key_starves_its_tenant](slow_key_starves_its_tenant.md) | fixed | lost service | A key with a low rate stopped its tenant's other keys |
+| [slow_link_stops_restore](slow_link_stops_restore.md) | fixed | lost service | A restore never stored a large segment over a slow link |
 | [slow_namespace_refuses_other_searches](slow_namespace_refuses_other_searches.md) | fixed | lost service | Stuck namespaces got their key's other queries across namespaces refused |
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
 | [slow_store_fails_large_deletion](slow_store_fails_large_deletion.md) | fixed | lost service | A store that was slow to delete failed every large deletion |
@@ -593,6 +597,7 @@ There are 621: 17 open, 25 partly fixed, 578 fixed, 1 refuted.
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
 | [purge_leaves_ids](purge_leaves_ids.md) | fixed | broken promise | A purge said that it was done while receipts still held deleted ids |
 | [purge_misses_open_outputs](purge_misses_open_outputs.md) | fixed | broken promise | A purge was done while segments were still being copied into the namespace |
+| [purge_misses_restores_late_put](purge_misses_restores_late_put.md) | fixed | broken promise | A purge gave a killed restore's PUT no time to land |
 | [purge_of_nothing_kept](purge_of_nothing_kept.md) | fixed | broken promise | A deleted namespace that kept no past seemed purged while its rows were in the bucket |
 | [purge_on_versioned_bucket](purge_on_versioned_bucket.md) | fixed | broken promise | A purge said that it was done on a bucket that keeps old versions |
 | [reads_wait_into_an_outage](reads_wait_into_an_outage.md) | fixed | broken promise | A read that was under way as an outage began waited up to 20 s for its 503 |

@@ -22,5 +22,5 @@ Keeping them in the head was weighed. A deleted namespace's head would then have
 ## Cost
 
 Each addition sends the whole object again, and hashes stay for up to an hour longer. If the bucket loses such an object,
-resends to all its namespaces get a 503 for up to a day, and not only those to one. First attempts are not affected.
+resends to all its namespaces get a 503 for up to a day, and not only those to one. So does a new key that comes with no retry count, as a tester showed (lost_bundle_refuses_new_keys).
 On a store that takes one write a second for each key, a sweep waits that long for a digest.

@@ -67,7 +67,13 @@ impl Head {
         self.pinned_replicas = filling.pinned_replicas;
         self.restored_from = filling.restored_from;
         let request = self.purging.request.take();
-        self.purging = Purging { within: purge_within, hidden_since, tombstones_since, request };
+        self.purging = Purging {
+            within: purge_within,
+            hidden_since,
+            tombstones_since,
+            request,
+            asked_at: None,
+        };
     }
 
     /// Deletes the namespace, as the change with this commit `stamp`. The position must be past its log.

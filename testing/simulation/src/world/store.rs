@@ -122,8 +122,7 @@ pub struct Storage {
     lies: Mutex<BTreeMap<String, Option<Bytes>>>,
     locked: Mutex<BTreeSet<String>>,
     throttle: Mutex<Throttle>,
-    /// Which keys its objects are under, and which of those are revoked.
-    pub customer_keys: CustomerKeys,
+    pub(crate) customer_keys: CustomerKeys,
     /// The first keys of the log slots that a fault has harmed.
     pub(super) spoilt_slots: Mutex<BTreeSet<String>>,
 }

@@ -510,11 +510,11 @@ fn a_copy_that_ends_with_a_424_leaves_no_deleted_source_for_the_next() {
         );
         let stall = client.fleet.world.hold_uploads(INDEXER);
         assert_eq!(client.attempt(node, &name, &copy(), None, ms(2_000)).await, Attempt::Unknown);
-        client.fleet.world.storage.customer_keys.set_revoked("k", true);
+        client.fleet.world.storage.set_revoked("k", true);
         drop(stall);
         sleep(ms(12_000)).await;
         assert_eq!(post(&name, serde_json::json!({"copy_from_namespace": NAME})).await, 424);
-        client.fleet.world.storage.customer_keys.set_revoked("k", false);
+        client.fleet.world.storage.set_revoked("k", false);
         sleep(ms(12_000)).await;
         assert_eq!(
             client

@@ -246,3 +246,28 @@ fn a_listing_counts_the_rows_that_are_folded_or_released_after_it_has_read_their
         });
     }
 }
+
+#[test]
+fn a_purge_ends_though_its_owner_keeps_being_restarted() {
+    tell(
+        |plan| (plan.nodes, plan.settings.purge_within) = (1, 24 * HOUR),
+        async |client| {
+            create(client).await;
+            client.await_index(NAME).await;
+            // A purge would wait for the write's receipt.
+            sleep(10 * MINUTE).await;
+            for round in 0..6 {
+                client.fleet.kill(0);
+                client.fleet.start(0);
+                client.fleet.settle().await;
+                if round == 0 {
+                    succeed(client, 0, Operation::Delete).await;
+                    succeed(client, 0, Operation::Purge).await;
+                }
+                purge_status(client, NAME).await;
+                sleep(ms(20_000)).await;
+            }
+            assert_eq!(purge_status(client, NAME).await["is_purging"], false);
+        },
+    );
+}

@@ -58,6 +58,8 @@ pub struct Collector {
     pub(super) doubted_slots: Mutex<BTreeMap<Position, Instant>>,
     /// When an output or a reservation last ended whose PUT may have been one of those.
     pub(super) output_doubted_at: Mutex<Option<Instant>>,
+    /// The store's time of day when the tenure began.
+    pub(super) began_at: i64,
     /// The markers that the last purge waited for, and when each was first seen.
     pub(super) markers_seen_at: Mutex<BTreeMap<ObjectId, Instant>>,
     ledger: Mutex<Ledger>,
@@ -164,6 +166,7 @@ impl Collector {
         let (output_doubted_at, markers_seen_at) = Default::default();
         let history = History::new(tenure.clone());
         let collector = Arc::new(Self {
+            began_at: tenure.context.bucket.time_of_day(),
             tenure,
             doubt,
             doubted_slots,

@@ -70,7 +70,10 @@ impl Collector {
     pub(super) async fn outlast_late_puts(&self) -> Result<(), Error> {
         let (host, wait) = (&self.tenure.context.host, self.landing_time());
         let own = *self.output_doubted_at.lock();
-        let listed = self.markers_of_doubt().await?;
+        // If each successor began the wait again, frequent restarts would keep a purge from ever ending.
+        let asked_at = self.tenure.head.lock().await.head.purging.asked_at;
+        let has_waited = asked_at.is_some_and(|at| at + wait.as_millis() as i64 <= self.began_at);
+        let listed = if has_waited { BTreeSet::new() } else { self.markers_of_doubt().await? };
         let mut awaited = {
             let mut seen = self.markers_seen_at.lock();
             *seen = listed

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use freshet_format::ObjectId;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
+use freshet_storage::features::FORMAT_7;
 use freshet_storage::head::{Deletion, ReceiptsInfo};
 use freshet_storage::receipts::Receipt;
 use freshet_storage::retention::purging::PurgeRequest;
@@ -334,6 +335,9 @@ async fn swap(
                 PurgeChange::Within(time) => head.purging.within = time,
                 PurgeChange::Now => {
                     head.purging.request = Some(PurgeRequest::Index(paused.end));
+                    let context = &tenure.context;
+                    let is_dated = context.cluster.view().roster.is_on(FORMAT_7);
+                    head.purging.asked_at = is_dated.then(|| context.bucket.time_of_day());
                     head = head.without_history();
                 }
             }

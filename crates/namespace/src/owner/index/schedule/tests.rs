@@ -6,8 +6,13 @@ use super::*;
 
 const MAX_FOLDS: usize = 14;
 const EPOCH: Epoch = Epoch(5);
-static NO_PURGING: Purging =
-    Purging { within: None, hidden_since: Vec::new(), tombstones_since: Vec::new(), request: None };
+static NO_PURGING: Purging = Purging {
+    within: None,
+    hidden_since: Vec::new(),
+    tombstones_since: Vec::new(),
+    request: None,
+    asked_at: None,
+};
 
 fn at(second: u64) -> Instant {
     Instant::after_boot(Duration::from_secs(second))
