@@ -441,3 +441,5 @@ A test is called new if it was added after `c9951314`.
 | `167d66e0`, `1c9473a8`, `ef10e00b`, and not marked: `1518c423` | They mend the rows above. A gap must also still hold a minute before the day is over | Stricter, but for the 429 in `followers.rs` |
 | `1f8aae39` (not marked, new) | A story deletes its source outside the checked history, and requires a 200 | As strict. The old story was wrong, since that history lacked the write |
 | `36df9633`, `c7fc53ad`, `f841e631`, `27db1929` (not marked) | They add tests, of which one is expected to fail | No existing check changed |
+
+The check that a call which got a 424 can be made again, which `a30f7c19` dropped, has since been put back. Nobody else has read that.

@@ -27,6 +27,7 @@ use super::queue::Target;
 use super::replacement::Replacement;
 use super::writer::Writer;
 use crate::call::Call;
+use crate::context::Context;
 use crate::context::SETTLE_LIMIT;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::owner::deletion::{self, is_log_foreign};
@@ -279,6 +280,10 @@ impl Writer {
     }
 }
 
+fn date_of_purge(context: &Context) -> Option<i64> {
+    context.cluster.view().roster.is_on(FORMAT_7).then(|| context.bucket.time_of_day())
+}
+
 async fn swap(
     mut paused: PausedWrites,
     (change, identity): (Change, Identity),
@@ -334,10 +339,8 @@ async fn swap(
             match change {
                 PurgeChange::Within(time) => head.purging.within = time,
                 PurgeChange::Now => {
+                    head.purging.asked_at = date_of_purge(&tenure.context);
                     head.purging.request = Some(PurgeRequest::Index(paused.end));
-                    let context = &tenure.context;
-                    let is_dated = context.cluster.view().roster.is_on(FORMAT_7);
-                    head.purging.asked_at = is_dated.then(|| context.bucket.time_of_day());
                     head = head.without_history();
                 }
             }
