@@ -103,7 +103,13 @@ Each bug's file has its own cost.
 | | `e7ae37e8` | 20,014 | 0 | 2.9 | 9.3 | 582 | 2 | 16.0 |
 | 3 | `f7ab0146` | 19,991 | 0 | 2.8 | 7.8 | 260 | 0 | 15.3 |
 | | `e7ae37e8` | 20,020 | 0 | 2.8 | 7.8 | 590 | 1 | 15.5 |
+| 1 | `f7ab0146` | 19,975 | 2,761 | 27.1 | 348 | 1,802 | 0 | 24.5 |
+| | `b70533e6` | 20,005 | 0 | 8.3 | 104 | 1,245 | 0 | 22.0 |
+| 2 | `f7ab0146` | 20,001 | 304 | 16.4 | 211 | 1,704 | 0 | 22.5 |
+| | `b70533e6` | 20,013 | 0 | 15.4 | 116 | 967 | 0 | 23.7 |
+| 3 | `f7ab0146` | 19,902 | 6,921 | 6.8 | 430 | 1,655 | 0 | 21.2 |
+| | `b70533e6` | 19,927 | 3,992 | 8.8 | 128 | 1,294 | 0 | 21.9 |
 
-Only the last two pairs had a quiet host. In the others, noise decides the queries.
+Only the last two pairs with `e7ae37e8` had a quiet host. In the others, noise decides the queries.
 `e7ae37e8` is the first whose writes [wait for the floor](bugs/lost_last_entry.md), which doubles their time: the median went from 223 ms to 446.
 The missed writes were the benchmark's own repeats with neither a key nor a count, which get a 409. It now sends a count.
