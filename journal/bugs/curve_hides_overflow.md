@@ -1,10 +1,9 @@
 # An overflow under `Saturate` or `Decay` gave a wrong score with a 200
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester of the engine and of imports
-- **Test:** `a_sum_or_a_score_that_overflows_is_refused` and `an_offset_skips_no_row_for_its_unknown_score` in `crates/freshet/tests/cluster/value_edges.rs`
-- **Left:** Such a row ranks first, and only the rows that are returned are checked. So the first page gets the 400, but a page by `offset` beyond that row is shifted.
+- **Test:** `a_sum_or_a_score_that_overflows_is_refused`, `a_maximum_hides_no_negative_overflow_that_may_have_come_back` and `an_offset_skips_no_row_for_its_unknown_score` in `crates/freshet/tests/cluster/value_edges.rs`
 
 ## How it showed
 
@@ -17,6 +16,13 @@ A curve was taken of the greatest float in the overflow's place, and forgot the 
 ## Fix
 
 A curve of an overflow is one too, so the query gets a 400, unless the value is surely beyond the greatest float and the curve is flat there.
+
+Any overflow that may have come back ranks first, a negative one too, which `Max` with 0 used to hide. A query whose score has a shape that
+allows one is searched from its first row, and its `offset` is applied after the check.
+
+## Cost
+
+Such a query also reads the rows that its `offset` skips. That takes a sum of two attributes under no curve, or a curve or a weight below 1 around a weighted attribute.
 
 ## Attempts to break it
 

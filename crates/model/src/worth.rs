@@ -78,11 +78,8 @@ impl Worth {
         parts.fold(0.0.into(), |sum: Self, part| {
             if sum.has_overflowed || part.has_overflowed {
                 let are_opposed = sum.to_f64() * part.to_f64() < 0.0;
-                let may_be_less = are_opposed || sum.may_be_less || part.may_be_less;
-                return Self {
-                    may_be_less,
-                    ..Self::max([sum, part].into_iter().filter(|it| it.has_overflowed))
-                };
+                let overflow = if sum.has_overflowed { sum } else { part };
+                return if are_opposed || part.may_be_less { overflow.unknown() } else { overflow };
             }
             if sum.is_plain() && part.is_plain() {
                 return Self::from(sum.to_f64() + part.to_f64()).clamped();
@@ -100,7 +97,7 @@ impl Worth {
     /// Its product with `weight`, which is not negative.
     pub fn times(self, weight: f64) -> Self {
         if self.has_overflowed && weight != 0.0 {
-            return Self { may_be_less: self.may_be_less || weight < 1.0, ..self };
+            return if weight < 1.0 { self.unknown() } else { self };
         }
         if self.is_plain() || weight == 0.0 {
             return Self::from(weight * self.to_f64()).clamped();
@@ -113,7 +110,7 @@ impl Worth {
         let height = curve.at(self.to_f64());
         let is_flat = || (height - curve.at(self.to_f64() * f64::INFINITY)).abs() < f64::EPSILON;
         if self.has_overflowed && (self.may_be_less || !is_flat()) {
-            return Self { value: MAX_SCORE.into(), may_be_less: true, ..self };
+            return self.unknown();
         }
         if self.is_plain() || self.to_f64() < 0.0 {
             return height.into();
@@ -130,6 +127,11 @@ impl Worth {
             return Self { value: bounded(self.value), has_overflowed, lean: 0.0.into(), ..self };
         }
         self
+    }
+
+    /// An overflow that may have come back, from either side. It ranks first, so that it is refused.
+    fn unknown(self) -> Self {
+        Self { value: MAX_SCORE.into(), may_be_less: true, ..self }
     }
 
     fn new(value: Number, is_long: bool, lean: Number) -> Self {

@@ -15,6 +15,27 @@ async fn across(cluster: &Cluster, mut query: Value) -> Value {
     reply.ok().unwrap()["rows"].as_array().unwrap().iter().map(|row| row["id"].clone()).collect()
 }
 
+/// Those of a query of one namespace, and of all.
+async fn statuses(cluster: &Cluster, mut query: Value) -> [u16; 2] {
+    let of_one = cluster.client(0).query("m", &query).await.unwrap().status;
+    query["prefix"] = "m".into();
+    [of_one, cluster.client(0).send("POST", "/v2/query", query.to_string()).await.unwrap().status]
+}
+
+#[tokio::test]
+async fn a_maximum_hides_no_negative_overflow_that_may_have_come_back() {
+    let cluster = Cluster::start(1, &[]).await;
+    let rows = json!({"id": [1, 2], "x": [-1e307, -1e308], "y": [2.5, 100.5]});
+    assert_eq!(write(&cluster, "m", json!({"upsert_columns": rows})).await, 200);
+    let tenfold = json!(["Product", 10, ["Attribute", "x"]]);
+    // The rows' true scores are 1.5 and 90.5.
+    let sum = json!(["Sum", [["Product", 1e-308, tenfold], ["Attribute", "y"]]]);
+    for (status, part) in [(400, sum), (200, tenfold)] {
+        let query = json!({"top_k": 1, "rank_by": ["Max", [0, part]]});
+        assert_eq!(statuses(&cluster, query).await, [status; 2]);
+    }
+}
+
 #[tokio::test]
 async fn a_sum_or_a_score_that_overflows_is_refused() {
     let cluster = Cluster::start(1, &[]).await;
@@ -22,7 +43,7 @@ async fn a_sum_or_a_score_that_overflows_is_refused() {
     assert_eq!(write(&cluster, "m", json!({"upsert_rows": rows})).await, 200);
     let value = json!(["Max", [0, ["Attribute", "x"]]]);
     let tenfold = json!(["Product", 10, value]);
-    for (status, mut query) in [
+    for (status, query) in [
         (400, json!({"aggregate_by": {"sum": ["Sum", "x"]}})),
         (200, json!({"aggregate_by": {"sum": ["Sum", "x"]}, "group_by": ["id"]})),
         (200, json!({"top_k": 2, "rank_by": value})),
@@ -39,10 +60,7 @@ async fn a_sum_or_a_score_that_overflows_is_refused() {
         ),
         (400, json!({"top_k": 2, "compute_attributes": {"y": tenfold}})),
     ] {
-        assert_eq!(cluster.client(0).query("m", &query).await.unwrap().status, status, "{query}");
-        query["prefix"] = "m".into();
-        let reply = cluster.client(0).send("POST", "/v2/query", query.to_string()).await.unwrap();
-        assert_eq!(reply.status, status, "{query}");
+        assert_eq!(statuses(&cluster, query.clone()).await, [status; 2], "{query}");
     }
 }
 
@@ -117,14 +135,24 @@ async fn a_write_does_not_ignore_its_query_string() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug curve_hides_overflow")]
 async fn an_offset_skips_no_row_for_its_unknown_score() {
     let cluster = Cluster::start(1, &[]).await;
-    let rows = json!([{"id": 1, "x": 1.5}, {"id": 2, "x": 1e308}]);
-    assert_eq!(write(&cluster, "m", json!({"upsert_rows": rows})).await, 200);
-    let score = json!(["Decay", ["Product", 10, ["Attribute", "x"]], {"midpoint": 1e308}]);
-    let query = json!({"top_k": 1, "offset": 1, "rank_by": score});
-    if let Ok(reply) = cluster.client(0).query("m", &query).await.unwrap().ok() {
-        assert_eq!(reply["rows"][0]["id"], 2, "known bug curve_hides_overflow");
+    let rows = json!({"id": [1, 2, 3], "x": [1.5, 1e300, 1e308], "y": [0.5, 0.5, -1e308]});
+    assert_eq!(write(&cluster, "m", json!({"upsert_columns": rows})).await, 200);
+    let (x, y) = (json!(["Max", [0, ["Attribute", "x"]]]), json!(["Attribute", "y"]));
+    for (second, score) in [
+        (2, json!(["Decay", ["Product", 10, x], {"midpoint": 1e308}])),
+        (2, json!(["Decay", ["Dist", ["Attribute", "x"], -1e308], {"midpoint": 1e308}])),
+        (1, json!(["Product", 1e-280, ["Product", 10, x]])),
+        (1, json!(["Max", [0, ["Sum", [x, x, y, y]]]])),
+    ] {
+        let mut query = json!({"top_k": 9, "offset": 1, "rank_by": score});
+        assert_eq!(statuses(&cluster, query.clone()).await, [400; 2], "{query}");
+        query["filters"] = json!(["id", "Lt", 3]);
+        let reply = cluster.client(0).query("m", &query).await.unwrap().ok().unwrap();
+        let ids =
+            Value::from_iter(reply["rows"].as_array().unwrap().iter().map(|it| it["id"].clone()));
+        assert_eq!(ids, json!([second]), "{query}");
+        assert_eq!(across(&cluster, query).await, ids);
     }
 }

@@ -4,10 +4,32 @@
 use super::{ComputeRequest, OutputRequest, QueryRequest, RankBy, excerpt};
 use crate::{Aggregated, Answer, Computed, Error, Row, refuse};
 
+/// How many rows are still to be skipped in some answers, by their places.
+#[derive(Debug)]
+pub struct Offsets(Vec<(usize, usize)>);
+
 impl QueryRequest {
-    /// Checks its final `answers`. The sum of one part may overflow though that of all does not.
-    pub fn check_range(&self, answers: &[Answer]) -> Result<(), Error> {
-        for (query, answer) in self.0.iter().zip(answers) {
+    /// A row whose score is unknown ranks first, and so shifts every later page. Each query that can
+    /// have such a row now also asks for those before its page, which [`Self::finish`] drops.
+    pub fn defer_offsets(&mut self) -> Offsets {
+        let mut deferred = Vec::new();
+        for (place, query) in self.0.iter_mut().enumerate() {
+            if let OutputRequest::Rows { rank_by: RankBy::Score(score), offset, limit, .. } =
+                &mut query.output
+                && *offset > 0
+                && score.may_hide_overflow()
+            {
+                *limit = limit.saturating_add(*offset);
+                deferred.push((place, std::mem::take(offset)));
+            }
+        }
+        Offsets(deferred)
+    }
+
+    /// Checks its final `answers`, and then applies the `offsets`. The sum of one part may overflow
+    /// though that of all does not.
+    pub fn finish(&self, answers: &mut [Answer], offsets: &Offsets) -> Result<(), Error> {
+        for (query, answer) in self.0.iter().zip(&*answers) {
             let is_infinite =
                 |it: &Aggregated| matches!(it, Aggregated::Float(it) if !it.is_finite());
             if let Some((label, _)) = answer.aggregated().find(|(_, it)| is_infinite(it)) {
@@ -15,6 +37,11 @@ impl QueryRequest {
             }
             if answer.rows().iter().any(|row| has_overflowed(&query.output, row)) {
                 refuse!("a score overflows a float: use lesser weights");
+            }
+        }
+        for &(place, offset) in &offsets.0 {
+            if let Some(Answer::Rows(rows)) = answers.get_mut(place) {
+                rows.drain(..offset.min(rows.len()));
             }
         }
         Ok(())

@@ -57,6 +57,41 @@ impl ScoreRequest {
         }
     }
 
+    /// Whether a part of it can overflow, and something around that part can lessen it again.
+    pub(super) fn may_hide_overflow(&self) -> bool {
+        match self {
+            // Of two vast parts, one may be negative.
+            Self::Sum(parts) if parts.iter().filter(|it| it.is_vast()).count() > 1 => true,
+            Self::Sum(parts) | Self::Max(parts) => parts.iter().any(Self::may_hide_overflow),
+            Self::Product(1.0.., part) => part.may_hide_overflow(),
+            Self::Product(_, part) | Self::Curve(_, part) => {
+                part.greatest_size().is_infinite() || part.may_hide_overflow()
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether it can be great enough to count beside the greatest float.
+    fn is_vast(&self) -> bool {
+        (f64::MAX + self.greatest_size()).is_infinite()
+    }
+
+    /// How far it can be from zero, whatever the rows and their types.
+    fn greatest_size(&self) -> f64 {
+        match self {
+            Self::Filter(_) | Self::Curve(..) => 1.0,
+            Self::Bm25(..) => f32::MAX.into(),
+            Self::Constant(value) => *value,
+            Self::Distance(_, Literal::Float(origin)) => f64::MAX + origin.abs(),
+            Self::Distance(_, Literal::Huge(_)) => f64::INFINITY,
+            Self::Attribute(_) | Self::Distance(..) => f64::MAX,
+            Self::Sum(parts) => parts.iter().map(Self::greatest_size).sum(),
+            Self::Max(parts) => parts.iter().map(Self::greatest_size).fold(0.0, f64::max),
+            Self::Product(0.0, _) => 0.0,
+            Self::Product(weight, part) => weight * part.greatest_size(),
+        }
+    }
+
     fn bind_part(&self, binder: &Binder) -> Result<Score, Error> {
         let all = |parts: &[Self]| -> Result<_, Error> {
             parts.iter().map(|part| part.bind_part(binder)).collect()

@@ -72,7 +72,8 @@ async fn answer(
     let (QueryAcross { namespaces, ignore_missing, cursors, query }, _) =
         owner.parse(&request, api::parse_query_across).await?;
     let template = Request { body: query.into(), gzipped: false, accepts_gzip: false, ..request };
-    let ((request, options), parsed) = owner.parse(&template, api::parse_query).await?;
+    let ((mut request, options), parsed) = owner.parse(&template, api::parse_query).await?;
+    let offsets = request.defer_offsets();
     let names = select(router, grant, &namespaces).await?;
     named.clone_from(&names);
     if !names.iter().all(|name| grant.covers(name)) {
@@ -119,7 +120,7 @@ async fn answer(
             }
         }
     };
-    let outcome = match (outcome, namespaces) {
+    let mut outcome = match (outcome, namespaces) {
         (Some(outcome), _) => outcome,
         (None, Selection::Prefix(prefix)) if !ignore_missing => {
             let message =
@@ -128,7 +129,7 @@ async fn answer(
         }
         (None, _) => merging::outcome_of_nothing(&plan.request),
     };
-    plan.request.check_range(&outcome.answers)?;
+    plan.request.finish(&mut outcome.answers, &offsets)?;
 
     let stages = *plan.stages.lock();
     let id_labels = plan.template.lists_ids.then(|| IdLabels::of(&plan.request));

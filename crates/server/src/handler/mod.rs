@@ -15,8 +15,8 @@ use freshet_api as api;
 use freshet_cluster::{Cluster, Standing};
 use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop};
-use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
+use freshet_model::request::{Offsets, QueryRequest};
 use freshet_model::{Error, PurgeChange};
 use freshet_namespace::{Call, Failure, Identity, Presence};
 use freshet_ownership::{Namespaces, ReplicaSet};
@@ -191,7 +191,8 @@ impl Owner {
 
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         self.admission.admit_held(work.share, work.attempt.waited, work.began)?;
-        let ((query, options), parsed) = self.parse(work.request, api::parse_query).await?;
+        let ((mut query, options), parsed) = self.parse(work.request, api::parse_query).await?;
+        let offsets = query.defer_offsets();
         let mut restart = None;
         loop {
             let memory = self.reserve(work).beside(parsed.request_bytes());
@@ -199,7 +200,10 @@ impl Owner {
             account.note_arrival(work.attempt.waited, work.began);
             let _listed = self.running.list(work.request.id, &account);
             match account
-                .run(work.share, pin!(self.answer(work, call, &query, &options, &account)))
+                .run(
+                    work.share,
+                    pin!(self.answer(work, call, (&query, &offsets), &options, &account)),
+                )
                 .await
             {
                 Err(Stop::TooLong) if !account.is_long => {}
@@ -224,11 +228,11 @@ impl Owner {
         &self,
         work: &Work<'_>,
         call: &Call,
-        query: &QueryRequest,
+        (query, offsets): (&QueryRequest, &Offsets),
         options: &api::ReplyOptions,
         account: &Arc<Account>,
     ) -> Result<Reply, Failure> {
-        let outcome = if work.as_follower {
+        let mut outcome = if work.as_follower {
             self.namespaces.query_follower(call, query).boxed().await?
         } else {
             self.namespaces.query(call, query).await?
@@ -238,7 +242,7 @@ impl Owner {
         let (execution, stages) = (now - work.began, account.stages(now));
         let form =
             (*options, api::Timing { execution, total: work.attempt.waited + execution, stages });
-        query.check_range(&outcome.answers)?;
+        query.finish(&mut outcome.answers, offsets)?;
         if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) {
             let (body, facts) = Facts::render_query(&outcome, form, id_labels);
             return Ok(Reply { facts, ..Reply::ok(body) });
