@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `the_deleted_head_and_floor_of_an_unadopted_copy_get_no_entry_collected` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
+- **Test:** `the_deleted_head_and_floor_of_an_unadopted_copy_get_no_entry_collected` in `testing/simulation/tests/scenarios/damage/other_clusters.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_key_that_reaches_a_limit_is_told_which_and_can_still_clean_up` in `crates/freshet/tests/cluster/access.rs`
+- **Test:** `a_key_that_reaches_a_limit_is_told_which_and_can_still_clean_up` in `crates/freshet/tests/cluster/key_limits.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `deleting_repairs_another_clusters_entry_without_meeting_it` and `deleting_repairs_another_clusters_entry_that_lands_after_the_node_has_stopped` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
+- **Test:** `deleting_repairs_another_clusters_entry_without_meeting_it` and `deleting_repairs_another_clusters_entry_that_lands_after_the_node_has_stopped` in `testing/simulation/tests/scenarios/damage/other_clusters.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `the_head_and_floor_of_a_copy_that_was_made_within_our_epoch_get_no_entry_collected` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
+- **Test:** `the_head_and_floor_of_a_copy_that_was_made_within_our_epoch_get_no_entry_collected` in `testing/simulation/tests/scenarios/damage/other_clusters.rs`
 
 ## How it showed
 

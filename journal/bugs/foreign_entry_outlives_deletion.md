@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `deleting_repairs_another_clusters_last_entry_though_the_owner_dies_before_collecting_it` and `another_clusters_head_and_floor_get_no_entry_collected` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
+- **Test:** `deleting_repairs_another_clusters_last_entry_though_the_owner_dies_before_collecting_it` and `another_clusters_head_and_floor_get_no_entry_collected` in `testing/simulation/tests/scenarios/damage/other_clusters.rs`
 
 ## How it showed
 

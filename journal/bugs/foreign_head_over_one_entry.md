@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `another_clusters_head_and_floor_get_no_entry_collected` and `deleting_repairs_a_namespace_whose_every_entry_is_another_clusters` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
+- **Test:** `another_clusters_head_and_floor_get_no_entry_collected` and `deleting_repairs_a_namespace_whose_every_entry_is_another_clusters` in `testing/simulation/tests/scenarios/damage/other_clusters.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `one_reply_with_another_clusters_entry_rules_out_no_head` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
+- **Test:** `one_reply_with_another_clusters_entry_rules_out_no_head` in `testing/simulation/tests/scenarios/damage/other_clusters.rs`
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** lost service
 - **Found by:** an independent tester of the limits
-- **Test:** `an_upload_beyond_its_keys_connections_soon_gives_up_its_place` in `crates/freshet/tests/cluster/access.rs`
+- **Test:** `an_upload_beyond_its_keys_connections_soon_gives_up_its_place` in `crates/freshet/tests/cluster/key_limits.rs`
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Harm:** broken promise
 - **Workaround:** Unpin some.
-- **Test:** `pins_that_move_to_one_node_keep_to_the_limit` in `crates/freshet/tests/cluster/access.rs`
+- **Test:** `pins_that_move_to_one_node_keep_to_the_limit` in `crates/freshet/tests/cluster/key_limits.rs`
 - **Left:** A key may pin 256 replicas for each node that owns its namespaces, but that is checked only when it pins, against the namespaces that are open there. Namespaces that later move to one node keep all their pins. `pins_that_move_to_one_node_keep_to_the_limit` is expected to fail.
 
 ## How it showed

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `pins_that_come_together_keep_to_the_limit` in `crates/freshet/tests/cluster/access.rs`
+- **Test:** `pins_that_come_together_keep_to_the_limit` in `crates/freshet/tests/cluster/key_limits.rs`
 
 ## How it showed
 

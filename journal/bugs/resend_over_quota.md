@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `the_resend_of_a_write_that_reached_a_limit_is_not_refused` in `crates/freshet/tests/cluster/access.rs`
+- **Test:** `the_resend_of_a_write_that_reached_a_limit_is_not_refused` in `crates/freshet/tests/cluster/key_limits.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Harm:** broken promise
-- **Test:** `deleting_repairs_a_sound_head_that_a_foreign_object_rules_out` in `testing/simulation/tests/scenarios/damage/ruled_out.rs`
+- **Test:** `deleting_repairs_a_sound_head_that_a_foreign_object_rules_out` in `testing/simulation/tests/scenarios/damage/other_clusters.rs`
 - **Left:** If another cluster's segment or entry lands in a namespace's folder and looks like a later history, the head is taken for an old one. A deletion then gets a 500 like every other request. It cannot be allowed, since the true head might be read-only. The guide's manual repair mends it, and nothing is lost. `deleting_repairs_a_sound_head_that_a_foreign_object_rules_out` is expected to fail.
 
 ## How it showed

@@ -20,6 +20,7 @@ mod follower_rpc;
 mod namespaces;
 mod overview;
 mod peer;
+mod peer_service;
 mod placement;
 mod registry;
 mod release_request;

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_cache::{Cache, Load, Residency};
 use freshet_cluster::{Cluster, Incarnation};
-use freshet_format::envelope;
 use freshet_governor::{Governor, Stage};
 use freshet_host::{Account, Host, Instant, vital};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
@@ -16,8 +15,7 @@ use freshet_model::{
     WriteOutcome,
 };
 use freshet_namespace::{
-    Call, Context, Failure, FirstBinding, Identity, Part, PartStatus, Settings, answer_cache_call,
-    is_cache_call, no_longer_owner,
+    Call, Context, Failure, FirstBinding, Identity, Part, PartStatus, Settings,
 };
 use freshet_search::Purpose;
 use freshet_storage::errors::{not_found, unavailable};
@@ -31,15 +29,12 @@ use crate::cleanup::dead_pulses;
 use crate::cleanup::ended_digests;
 use crate::cleanup::live_keys;
 use crate::cleanup::sweep::Sweeper;
-use crate::controller::handover;
-use crate::controller::larger_node;
 use crate::follower_rpc::{self, Following, start_follower};
-use crate::peer::{Message, Reply};
 use crate::placement::ReplicaSet;
 use crate::registry::Registry;
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::owned::Owned;
-use crate::{controller, copy, overview, release_request, revocation};
+use crate::{controller, copy, overview, peer_service, revocation};
 
 /// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;
@@ -556,14 +551,7 @@ impl Namespaces {
 
     /// Answers a `Service::Namespace` call.
     pub async fn handle(&self, body: Bytes) -> Bytes {
-        if is_cache_call(&body) {
-            return Box::pin(answer_cache_call(&self.registry.context, body)).await;
-        }
-        let reply = match envelope::decode(&body) {
-            Ok(message) => Box::pin(self.reply_to(message)).await,
-            Err(error) => Err(unavailable(error)),
-        };
-        envelope::encode(&reply.unwrap_or_else(|error| Reply::Failed(error.to_string())))
+        peer_service::answer(&self.registry, &self.sweeper, body).await
     }
 
     /// Hands every namespace over, and waits until its followers are not needed.
@@ -582,65 +570,5 @@ impl Namespaces {
     async fn open_to_change(&self, call: &Call, identity: Identity) -> Result<Arc<Owned>, Failure> {
         let intent = Intent::to_change(call.may_claim, Creation::Never, identity);
         self.registry.open(&call.name, intent, call.deadline).await
-    }
-
-    /// The rarer messages have large futures, which are boxed so that a question need not pay for them.
-    async fn reply_to(&self, message: Message) -> Result<Reply, Error> {
-        let registry = &self.registry;
-        match message {
-            Message::Place(orders) => {
-                return Ok(Reply::Reports(controller::obey(registry, orders)));
-            }
-            Message::Prepare(name, prepare) => {
-                return Box::pin(handover::prepare(registry, &name, prepare))
-                    .await
-                    .map(Reply::Prepared);
-            }
-            Message::Accept(name, saved) => {
-                Box::pin(handover::accept(registry, &name, saved)).await?
-            }
-            Message::Confirm { name, may_claim, trusts_clocks } => {
-                return Ok(Box::pin(follower_rpc::confirm(
-                    registry,
-                    &name,
-                    may_claim,
-                    trusts_clocks,
-                ))
-                .await);
-            }
-            Message::ConfirmAll { names, trusts_clocks } => {
-                return Ok(follower_rpc::confirm_all(registry, &names, trusts_clocks).await);
-            }
-            Message::StillWaiting(name, token) => {
-                handover::still_waiting(registry, &name, token).await?
-            }
-            Message::StandBy(copies) => controller::standby::keep(registry, copies),
-            Message::Sizes(names) => {
-                return Ok(Reply::Sizes(overview::sizes_here(registry, &names)));
-            }
-            Message::Measure => return larger_node::measure(registry),
-            Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,
-            Message::Describe { name, may_claim, asker } => {
-                return Ok(Box::pin(copy::describe(registry, &name, may_claim, asker)).await);
-            }
-            Message::Lend { name, may_claim, segments, loan } => {
-                return Ok(Box::pin(copy::lend(registry, &name, may_claim, segments, loan)).await);
-            }
-            Message::ForgetCopy { name, may_claim, copy } => {
-                return Ok(Box::pin(copy::forget(registry, &name, may_claim, copy)).await);
-            }
-            Message::Release(name) => {
-                return Box::pin(release_request::answer(registry, &name)).await;
-            }
-            Message::StillCopying(name, _, id) => copy::renew_here(registry, &name, id.as_ref()),
-            Message::Visit(name, markers) => {
-                match Box::pin(self.sweeper.visit(&name, markers, false)).await {
-                    Ok(()) => {}
-                    Err(Failure::Elsewhere(_)) => return Err(no_longer_owner()),
-                    Err(Failure::Error(error) | Failure::Lasting(error)) => return Err(error),
-                }
-            }
-        }
-        Ok(Reply::Done)
     }
 }

@@ -32,6 +32,7 @@ mod import_ordinary;
 mod import_refusals;
 mod import_whole;
 mod key_lifecycle;
+mod key_limits;
 mod large_rows;
 mod location;
 mod monitoring;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail};
 use freshet_api::UNKNOWN_TYPE;
 
-use crate::source::{Declarations, Record};
+use crate::source::{Declarations, Record, significant_digits};
 
 /// A float holds every integer that is shorter than this.
 const ROUNDED_DIGITS: usize = 16;
@@ -144,11 +144,14 @@ fn would_be_rounded(number: &str) -> bool {
     if !number.contains(['.', 'e', 'E']) {
         return number.len() >= ROUNDED_DIGITS && format!("{:.0}", nearest()) != number;
     }
-    let count = digits(number).count();
+    if number.len() <= FLOAT_DIGITS && !number.contains(['e', 'E']) {
+        return false;
+    }
+    let count = significant_digits(number).count();
     if count <= FLOAT_DIGITS {
         return count > 0 && number.contains(['e', 'E']) && nearest() == 0.0;
     }
-    digits(&format!("{:.*e}", count - 1, nearest())).ne(digits(number))
+    significant_digits(&format!("{:.*e}", count - 1, nearest())).ne(significant_digits(number))
         && !is_as_pandas_writes(number, nearest())
 }
 
@@ -160,12 +163,6 @@ fn is_as_pandas_writes(number: &str, float: f64) -> bool {
     let own = float.abs().fract() * 10f64.powi(decimals.len() as i32);
     format!("{:.0}", float.trunc()) == whole
         && decimals.parse().is_ok_and(|it: f64| (it - own).abs() < 1.0)
-}
-
-/// The significant ones.
-fn digits(number: &str) -> impl Iterator<Item = u8> {
-    let mantissa = number.split(['e', 'E']).next().unwrap_or_default();
-    mantissa.trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit)
 }
 
 /// Whether `json`, a time or an array of them, has a fraction of a second that goes beyond three digits.

@@ -118,6 +118,12 @@ pub(super) fn check_is_plain_file(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Those of a number in decimal, which may have an exponent.
+pub(crate) fn significant_digits(number: &str) -> impl Iterator<Item = u8> {
+    let mantissa = number.split(['e', 'E']).next().unwrap_or_default();
+    mantissa.trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit)
+}
+
 /// An export's first and last lines are schema lines that also have this key.
 pub(crate) const EXPORT_KEY: &str = "$export";
 

@@ -37,6 +37,7 @@ mod marooned;
 
 mod lookups;
 mod moves;
+mod old_rosters;
 mod other_stores;
 mod overloads;
 mod parts;

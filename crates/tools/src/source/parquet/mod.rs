@@ -25,7 +25,7 @@ use serde_json::{Number, Value, json};
 use self::pages::WithoutEmptyPages;
 use super::record::{
     Declarations, Reader, Record, Source, check_columns, encode_vector, is_vector, nested_column,
-    reading, vector_declaration,
+    reading, significant_digits, vector_declaration,
 };
 
 const DAY_MS: i64 = 86_400_000;
@@ -278,9 +278,11 @@ fn datetime(ticks: i64, ticks_per_ms: i64) -> Result<Value> {
 
 /// The float that reads back as the same number as `text`, which has a point and no exponent.
 fn decimal(text: &str) -> Result<Value> {
-    let digits = |text: &str| text.replace(['-', '.'], "").trim_matches('0').to_owned();
     let number: f64 = text.parse()?;
-    ensure!(digits(&number.to_string()) == digits(text), "a float would round {text}");
+    ensure!(
+        significant_digits(&number.to_string()).eq(significant_digits(text)),
+        "a float would round {text}"
+    );
     Ok(number.into())
 }
 

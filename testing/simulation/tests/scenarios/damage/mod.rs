@@ -11,6 +11,7 @@ mod heads;
 mod leftovers;
 mod log;
 mod mirrors;
+mod other_clusters;
 mod pairs;
 mod put_back;
 mod recovery;
