@@ -109,7 +109,12 @@ impl WriteRequest {
     pub fn removes(&self) -> bool {
         self.0.deletes.as_ref().is_some_and(|table| table.rows() > 0)
             || self.0.delete_by_filter.is_some()
-            || self.0.declarations().any(|declaration| declaration.drop)
+            || self.drops_an_attribute()
+    }
+
+    /// Whether its schema drops an attribute or a vector.
+    pub fn drops_an_attribute(&self) -> bool {
+        self.0.declarations().any(|declaration| declaration.drop)
     }
 
     /// The ids that it lists. Those of its by-filter operations are not known.

@@ -195,6 +195,54 @@ fn behind_a_proxy_a_refused_write_is_not_applied_after_other_rows_have_changed()
     );
 }
 
+/// A hold refuses a change of the schema, and is lifted. Once a row has been written, the change comes again.
+/// Gives its status, and whether the schema then has the attribute.
+async fn repeat_refused_declaration(
+    client: &Client,
+    name: &str,
+    declaration: serde_json::Value,
+) -> (u16, bool) {
+    let call = |method: &str, path: &str, body| {
+        let request = http::Request::builder().method(method).uri(path);
+        super::keys::send(client, 0, request, body)
+    };
+    let write = |body| call("POST", "/v2/namespaces/notes", body);
+    let hold = |is_held: bool| {
+        call("PATCH", "/v1/namespaces/notes/metadata", serde_json::json!({"read_only": is_held}))
+    };
+    let row = |id: u64| serde_json::json!({"upsert_rows": [{"id": id, "note": id}]});
+    let change = serde_json::json!({"schema": {name: declaration}});
+    assert_eq!(write(row(1)).await, 200);
+    assert_eq!(hold(true).await, 200);
+    assert_eq!(write(change.clone()).await, 400);
+    assert_eq!(hold(false).await, 200);
+    assert_eq!(write(row(2)).await, 200);
+    let status = write(change).await;
+    let query = serde_json::json!({"top_k": 1, "include_attributes": [name]});
+    (status, call("POST", "/v2/namespaces/notes/query", query).await == 200)
+}
+
+#[test]
+fn a_refused_declaration_takes_effect_if_it_is_repeated() {
+    tell(
+        |_| {},
+        async |client| {
+            assert_eq!(repeat_refused_declaration(client, "new", "int".into()).await, (200, true));
+        },
+    );
+}
+
+#[test]
+fn a_refused_drop_cannot_be_repeated_once_any_row_has_changed() {
+    tell(
+        |_| {},
+        async |client| {
+            let dropping = serde_json::json!({"drop": true});
+            assert_eq!(repeat_refused_declaration(client, "note", dropping).await, (409, true));
+        },
+    );
+}
+
 #[test]
 fn a_refused_write_can_be_repeated_unless_its_own_rows_have_changed() {
     tell(

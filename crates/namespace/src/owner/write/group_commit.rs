@@ -371,7 +371,11 @@ impl GroupCommit {
         };
         let Some(batch) = batch else { return Ok(Prepared::Unchanged(request.empty_outcome())) };
         let is_ambiguous = *verdict != Verdict::Apply;
-        if !sequencer.has_schema(Some(&batch.schema)) {
+        let keeps_schema = sequencer.has_schema(Some(&batch.schema));
+        if !keeps_schema && request.drops_an_attribute() {
+            // That changes every row.
+            verdict.check_applies()?;
+        } else if !keeps_schema {
             check_writes(&sequencer.receipts, identity, verdict, std::iter::empty())?;
         }
         let (committed, applied) =
@@ -388,7 +392,7 @@ impl GroupCommit {
         }
         match resolved {
             None => Ok(Prepared::Later),
-            Some(resolved) if is_ambiguous && resolved.writes.is_empty() => {
+            Some(resolved) if is_ambiguous && keeps_schema && resolved.writes.is_empty() => {
                 Ok(Prepared::Unchanged(resolved.outcome.repeated()))
             }
             Some(resolved) => {
