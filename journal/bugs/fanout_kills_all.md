@@ -16,7 +16,12 @@ A query to a spread namespace is alike.
 The [guard against deadly requests](deadly_request.md) counts deaths between one attempt and the next. The parts of a query
 all go at once.
 
-## Fix
+## What failed
 
-None was tried. A node can die of its own part alone, so one that has survived vouches for no other. To lose at most two, a
-query could be on only two nodes at a time, and would take a round for each pair.
+Three ways to stretch the guard were thought through, and none was built:
+
+- A note for each part stops only a resend. The first attempt has reached every node by then.
+- To send the rest once one part has been answered would pass the test, at one more round for every query. But a node can
+  die of its own part alone, or of a later step, so an empty namespace would vouch for a deadly query.
+- To lose at most two, a query must be on only two nodes at a time, since any that have it may die before the first death
+  is known. That takes a round for each pair of nodes, and ends the point of spreading a namespace.

@@ -3,8 +3,8 @@
 - **Status:** partly fixed
 - **Harm:** lost service
 - **Workaround:** Call again.
-- **Test:** `an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted`, `a_witness_that_the_router_cannot_reach_for_over_a_minute_is_told_of_an_acquittal`, `the_death_of_a_node_that_had_answered_is_not_held_against_a_request`, `a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again` and `a_witness_that_newcomers_have_displaced_is_told_of_an_acquittal` in `testing/simulation/tests/scenarios/deadly_requests.rs`
-- **Left:** A witness keeps the note of a resend that was served if it misses the news, and the node that served it is no witness itself or dies before the two can speak. If the other witnesses then end too, that death counts against the same bytes for five minutes, and one more gets them refused. A new call succeeds. `an_old_note_is_not_held_against_a_request_whose_server_died_before_the_witness_returned` is expected to fail.
+- **Test:** `an_old_note_is_not_held_against_a_request_whose_server_died_before_the_witness_returned`, `an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted`, `a_witness_that_the_router_cannot_reach_for_over_a_minute_is_told_of_an_acquittal`, `the_death_of_a_node_that_had_answered_is_not_held_against_a_request`, `a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again` and `a_witness_that_newcomers_have_displaced_is_told_of_an_acquittal` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Left:** A witness keeps the note of a resend that was served if it misses the news, the router ends before it can repeat that, and the node that served it is no witness itself or dies before the two can speak. If the other witnesses then end too, that death counts against the same bytes for five minutes, and one more gets them refused. A new call succeeds. `an_old_note_is_not_held_against_a_request_whose_server_and_router_have_both_died` is expected to fail.
 
 ## How it showed
 
@@ -21,10 +21,10 @@ The record does not show which notes the witnesses held, so the test stages this
 Witnesses remember for five minutes which nodes had a request before it was served. A router drops a note if any witness says so of its node. A new attempt at that node erases the memory, so the new note counts.
 No clocks are compared, since the witness that was away may have been frozen.
 
-That was not enough once all who knew better had ended. A witness can miss the news in three ways, and two now have a remedy:
+That was not enough once all who knew better had ended. A witness can miss the news in three ways, and each has a remedy:
 
-- It is out of the roster, where nobody tells it anything. To drop its notes on its return was tried, [let a deadly request kill a third node](evicted_witnesses_forget.md), and was undone.
-- The message fails. So the router repeats it for a minute, with its age, by which it leaves newer notes alone.
+- It is out of the roster, where nobody tells it anything. So the router tells it on its return, and it then only drops the older notes. To drop all its notes then was tried, [let a deadly request kill a third node](evicted_witnesses_forget.md), and was undone.
+- The message fails. So the router repeats it for the five minutes that a note lasts, with its age, by which it leaves newer notes alone.
 - Nodes that joined have displaced it as a witness. So the eight best-ranked nodes are told, and not four. The last four only drop their notes.
 
 Those all depend on the router. So a witness also asks, once a second, about each note that is older than that. If the noted node knows that it has served the request, the witness drops that note and the older ones.
@@ -34,7 +34,7 @@ Each test fails without the fix and passes with it. The run that first showed th
 
 ## Cost
 
-A witness keeps up to 10,000 such memories, and forgets some at random beyond that.
+A witness keeps up to 10,000 such memories, and forgets some at random beyond that. A router repeats at most 1,000 pieces of news at once, and one for a witness that never returns keeps its place for five minutes.
 If a node has served some bytes, the same bytes kill it within five minutes, and a witness misses the note of that attempt, then that death does not count.
 
 ## What failed

@@ -18,24 +18,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{Ack, Cluster, Incarnation, Role};
-use freshet_host::{Host, Instant, Task, vital};
+use freshet_cluster::{Ack, Cluster, Incarnation, Member, Role};
+use freshet_host::{Backoff, Host, Instant, Task, vital};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 
-use super::losses::{CALL_LIMIT, Fate, earlier_victims, fate_of_lost, loss_of};
+use super::losses::{CALL_LIMIT, Fate, Versions, earlier_victims, fate_of_lost, loss_of};
 use super::survivors::Survivors;
-use super::witness::Witness;
+use super::witness::{REMEMBERED_FOR, Witness};
 use crate::forward::{Message, Note, Recalled, Request, Stage};
 
 /// The namespace's best-ranked nodes. Enough that some outlive the request's two victims.
 const WITNESSES: usize = 4;
 /// So many are told that a request was served, since nodes that have joined may have displaced some witnesses.
 const ACQUITTAL_HEARERS: usize = 2 * WITNESSES;
-/// The pauses before a member that did not answer is told again that a note is void, and for how many notes at once.
-const REPEAT_PAUSES_SECONDS: [u64; 6] = [1, 2, 4, 8, 16, 32];
+/// The pauses before a witness that did not answer is told again that a note is void, and for how many notes at once.
+const REPEAT_PAUSES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
 const MAX_REPEATING: usize = 1_000;
 /// A witness asks this often about notes that are at least as old, and about so many at most.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,6 +58,7 @@ struct Shared {
     host: Host,
     cluster: Cluster,
     witness: Mutex<Witness>,
+    versions: Mutex<Versions>,
     survivors: Survivors,
     repeating: Semaphore,
 }
@@ -82,8 +83,8 @@ pub(super) struct Noted {
 impl Suspects {
     pub(super) fn new(host: Host, cluster: Cluster) -> Self {
         let survivors = Survivors::new(host.clone(), cluster.clone());
-        let (witness, repeating) = (Mutex::default(), Semaphore::new(MAX_REPEATING));
-        let shared = Arc::new(Shared { host, cluster, witness, survivors, repeating });
+        let ((witness, versions), repeating) = (Default::default(), Semaphore::new(MAX_REPEATING));
+        let shared = Arc::new(Shared { host, cluster, witness, versions, survivors, repeating });
         Self {
             _reviewing: shared.host.spawn(vital::task("suspects", shared.clone().review_notes())),
             shared,
@@ -116,6 +117,7 @@ impl Suspects {
     pub(super) async fn judge(
         &self,
         request: &Request,
+        received: Instant,
         silent: &[Incarnation],
         target: Incarnation,
     ) -> Verdict {
@@ -124,7 +126,7 @@ impl Suspects {
         }
         // Without a retry count, a client's resend could not be told from a new request anyway.
         let (noted, mut recalled) = match request.retry_count {
-            Some(_) => self.note(request, silent, target).await,
+            Some(_) => self.note(request, received, silent, target).await,
             None => (None, Recalled::default()),
         };
         if request.retry_count == Some(0) {
@@ -163,7 +165,7 @@ impl Suspects {
         if let [&holder] = Vec::from_iter(victims.keys())[..] {
             let view = self.shared.cluster.view();
             let line = view.member(holder).or(loss_of(recalled, holder).map(|(line, _)| line));
-            let earlier = line.map(|holder| earlier_victims(request, recalled, holder));
+            let earlier = line.map(|holder| earlier_victims(request, recalled, holder, &view));
             let mut earlier = earlier.unwrap_or_default();
             earlier.remove(&holder);
             victims.extend(self.fates(earlier, recalled).await);
@@ -196,6 +198,7 @@ impl Suspects {
     pub(super) async fn watch_hedge<T>(
         &self,
         request: &Request,
+        received: Instant,
         nodes: [Incarnation; 2],
         race: impl Future<Output = T>,
     ) -> T {
@@ -205,7 +208,7 @@ impl Suspects {
         }
         let keep_notes = async {
             self.shared.host.sleep(NOTE_HEDGE_AFTER).await;
-            let _notes = join_all(nodes.map(|node| self.note(request, &[], node))).await;
+            let _notes = join_all(nodes.map(|node| self.note(request, received, &[], node))).await;
             std::future::pending().await
         };
         tokio::select! {
@@ -219,13 +222,15 @@ impl Suspects {
     async fn note(
         &self,
         request: &Request,
+        received: Instant,
         silent: &[Incarnation],
         node: Incarnation,
     ) -> (Option<Noted>, Recalled) {
         let witnesses = self.shared.best_ranked(request, silent, WITNESSES);
         // A node that is dead already must not be noted even for a moment, in which it would count.
         let stage = if self.is_alive(node).await { Stage::Sent } else { Stage::NotSent };
-        let note = note_of(request, node, stage);
+        let ended_after = self.shared.versions.lock().before_first_failure(request, received);
+        let note = Note { ended_after, ..note_of(request, node, stage) };
         // Made first, so that the note is taken back even if the client hangs up meanwhile.
         let noted = Noted { shared: self.shared.clone(), witnesses, note };
         let recalled = self.shared.tell(&noted.witnesses, note).await;
@@ -280,7 +285,9 @@ impl Shared {
 
     async fn review_notes(self: Arc<Self>) {
         loop {
+            let version = self.cluster.view().roster.version;
             let last_round = self.host.now();
+            self.versions.lock().see(version, last_round);
             self.host.sleep(REVIEW_INTERVAL).await;
             let old = {
                 let (mut witness, view) = (self.witness.lock(), self.cluster.view());
@@ -297,8 +304,15 @@ impl Shared {
     /// If `node` knows that it has served the request, forgets the note from when that was `sent`, and older ones.
     async fn review(&self, (fingerprint, node): (u64, Incarnation), sent: Instant) {
         let (stage, age) = (Stage::NotSent, Duration::ZERO);
-        let question =
-            Note { fingerprint, node, stage, retry_count: 0, age, is_for_bystander: true };
+        let question = Note {
+            fingerprint,
+            node,
+            stage,
+            retry_count: 0,
+            age,
+            is_for_bystander: true,
+            ended_after: None,
+        };
         if self.tell_one(node, question).await.is_some_and(|it| it.acquitted.contains(&node)) {
             self.witness(Note { stage: Stage::Served, age: self.host.now() - sent, ..question });
         }
@@ -340,23 +354,37 @@ impl Shared {
         self.host.timeout(CALL_LIMIT, call).await.ok()?.ok()
     }
 
-    /// Tells the witnesses news. If that speaks for the request, it is repeated to those that miss it.
+    /// Tells the witnesses news. If that speaks for the request, it is repeated to those that miss it,
+    /// for as long as they may keep the note. One that is evicted keeps it too, and is told on its return.
     async fn inform(&self, witnesses: Vec<Incarnation>, note: Note) {
         let began = self.host.now();
-        let mut unaware = self.find_unaware(witnesses, note).await;
-        if !matches!(note.stage, Stage::Back | Stage::Served) {
+        let unaware = self.find_unaware(witnesses, note).await;
+        if unaware.is_empty() || !matches!(note.stage, Stage::Back | Stage::Served) {
             return;
         }
         let Ok(_place) = self.repeating.try_acquire() else { return };
-        for seconds in REPEAT_PAUSES_SECONDS {
-            unaware.retain(|witness| self.cluster.view().member(*witness).is_some());
-            if unaware.is_empty() {
-                return;
-            }
-            self.host.sleep(Duration::from_secs(seconds)).await;
-            let age = self.host.now() - began;
-            unaware = self.find_unaware(unaware, Note { age, ..note }).await;
+        let mut unaware = {
+            let view = self.cluster.view();
+            let all = view.roster.members.iter().chain(view.lost_nodes.iter().map(|(it, _)| it));
+            Vec::from_iter(all.filter(|it| unaware.contains(&it.incarnation)).cloned())
+        };
+        let mut pauses = REPEAT_PAUSES;
+        while !unaware.is_empty() && self.host.now() < began + REMEMBERED_FOR {
+            self.host.sleep(pauses.next_pause()).await;
+            let note = Note { age: self.host.now() - began, ..note };
+            let repeats = unaware.into_iter().map(|witness| self.repeat(witness, note));
+            unaware = join_all(repeats).await.into_iter().flatten().collect();
         }
+    }
+
+    /// Tells whoever now has the address of `witness`, and gives that back if nobody answered.
+    async fn repeat(&self, witness: Member, mut note: Note) -> Option<Member> {
+        let view = self.cluster.view();
+        let there = view.roster.members.iter().rfind(|it| it.address == witness.address);
+        let Some(node) = there.map(|it| it.incarnation) else { return Some(witness) };
+        // It may have missed a later attempt while it was out, so it must not vouch for any node.
+        note.is_for_bystander |= node != witness.incarnation;
+        self.tell_one(node, note).await.is_none().then_some(witness)
     }
 
     /// Tells the witnesses, and gives those that did not answer.
@@ -368,7 +396,15 @@ impl Shared {
 
 fn note_of(request: &Request, node: Incarnation, stage: Stage) -> Note {
     let (fingerprint, retry_count) = (fingerprint(request), request.retry_count.unwrap_or(0));
-    Note { fingerprint, node, stage, retry_count, age: Duration::ZERO, is_for_bystander: false }
+    Note {
+        fingerprint,
+        node,
+        stage,
+        retry_count,
+        age: Duration::ZERO,
+        is_for_bystander: false,
+        ended_after: None,
+    }
 }
 
 /// The same for every attempt at a request, and cheap however large that is. A wrong match costs at

@@ -13,11 +13,12 @@ use freshet_host::Instant;
 use crate::forward::{Note, Recalled, Stage};
 
 /// Longer than all the attempts of one call of an SDK.
-const REMEMBERED_FOR: Duration = Duration::from_secs(300);
+pub(super) const REMEMBERED_FOR: Duration = Duration::from_secs(300);
 /// The same once the request has been given up. The SDKs stop at once, and a client that goes on for
-/// longer than this means to, so an innocent request is not shut out for minutes.
+/// longer than this means to, so an innocent request is not shut out for minutes. It doubles each time
+/// that the request is given up again, as far as `REMEMBERED_FOR`.
 const REFUSED_FOR: Duration = Duration::from_secs(10);
-/// Beyond so many notes, no more are kept until some have expired. As many past ones are kept.
+/// Beyond so many notes, no more are kept until some have expired. As many past ones and calls are kept.
 const MAX_NOTES: usize = 10_000;
 
 /// A request's fingerprint and its node.
@@ -27,6 +28,7 @@ type Key = (u64, Incarnation);
 pub(super) struct Witness {
     notes: BTreeMap<Key, Kept>,
     past: BTreeMap<Key, Past>,
+    calls: BTreeMap<u64, Call>,
     next_pruning: Instant,
 }
 
@@ -43,11 +45,32 @@ struct Past {
     is_served: bool,
 }
 
+/// What is known of all the attempts with one fingerprint, since it was last served.
+#[derive(Default)]
+struct Call {
+    expires: Instant,
+    ended_after: Option<RosterVersion>,
+    refused_for: Duration,
+    refused_until: Instant,
+}
+
+impl Call {
+    /// When the refusal ends that is under way, or else begins `now`.
+    fn refuse(&mut self, now: Instant) -> Instant {
+        if now >= self.refused_until {
+            self.refused_for = (2 * self.refused_for).clamp(REFUSED_FOR, REMEMBERED_FOR);
+            self.refused_until = now + self.refused_for;
+        }
+        self.refused_until
+    }
+}
+
 impl Witness {
     /// Takes in `note`, and gives all that is known of its request.
     pub(super) fn hear(&mut self, note: Note, now: Instant) -> Recalled {
         self.prune(now);
         let (key, alike) = ((note.fingerprint, note.node), keys_of(note.fingerprint));
+        self.follow_call(note, now);
         match note.stage {
             Stage::Sent => {
                 self.past.remove(&key);
@@ -69,9 +92,11 @@ impl Witness {
                 self.past.range_mut(alike.clone()).for_each(|(_, past)| past.is_served = true);
             }
             Stage::GivenUp => {
-                if let Some(kept) = self.notes.get_mut(&key) {
-                    kept.expires = kept.expires.min(now + REFUSED_FOR);
-                    kept.given_up_at.get_or_insert(note.retry_count);
+                if let Some(kept) = self.notes.get_mut(&key).filter(|it| it.given_up_at.is_none()) {
+                    let call = self.calls.get_mut(&note.fingerprint);
+                    let end = call.map_or(now + REFUSED_FOR, |call| call.refuse(now));
+                    (kept.expires, kept.given_up_at) =
+                        (kept.expires.min(end), Some(note.retry_count));
                 }
             }
         }
@@ -81,7 +106,26 @@ impl Witness {
             given_up_at: notes.clone().filter_map(|(_, kept)| kept.given_up_at).max(),
             holders: notes.map(|((_, node), kept)| (*node, now - kept.sent)).collect(),
             acquitted: served.map(|((_, node), _)| *node).collect(),
+            ended_after: self.calls.get(&note.fingerprint).and_then(|call| call.ended_after),
             ..Recalled::default()
+        }
+    }
+
+    fn follow_call(&mut self, note: Note, now: Instant) {
+        let has_room = self.calls.len() < MAX_NOTES || self.calls.contains_key(&note.fingerprint);
+        match note.stage {
+            Stage::Sent | Stage::NotSent if has_room && !note.is_for_bystander => {
+                let call = self.calls.entry(note.fingerprint).or_default();
+                call.expires = now + REMEMBERED_FOR;
+                if note.retry_count <= 1 {
+                    // A router that names no version rules no death out.
+                    let version = note.ended_after.unwrap_or(RosterVersion(0));
+                    call.ended_after = Some(call.ended_after.map_or(version, |it| it.min(version)));
+                }
+            }
+            // News that is repeated may be older than the present call.
+            Stage::Served if note.age.is_zero() => _ = self.calls.remove(&note.fingerprint),
+            _ => {}
         }
     }
 
@@ -110,6 +154,7 @@ impl Witness {
         if now >= self.next_pruning {
             self.notes.retain(|_, kept| kept.expires > now);
             self.past.retain(|_, past| past.expires > now);
+            self.calls.retain(|_, call| call.expires > now);
             self.next_pruning = now + Duration::from_secs(1);
         }
     }

@@ -230,6 +230,129 @@ fn nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it() {
     );
 }
 
+#[test]
+fn a_node_that_was_replaced_before_a_call_failed_does_not_stand_in_for_its_first_victim() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, first) = (&client.fleet, ranked(client)[0]);
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            fleet.kill(first);
+            fleet.start(first);
+            fleet.settle().await;
+            sleep(ms(3_000)).await;
+            client.insist(1_002, DEADLY, &upsert(client, [0], 0)).await;
+            lose_owner_with_resend(client, &CHANGE, 1, |owner| fleet.kill(owner)).await;
+            fleet.settle().await;
+            assert_resend_is_answered(client, &CHANGE, 2).await;
+        },
+    );
+}
+
+/// Sends one call of a deadly copy while it `goes_on`, and starts each victim again at once.
+async fn count_restarted_victims(
+    client: &Client,
+    door: usize,
+    goes_on: impl Fn(u64) -> bool,
+) -> usize {
+    let requests = async {
+        for count in (0..).take_while(|count| goes_on(*count)) {
+            client.send_numbered(ranked(client)[door], DEADLY, &copy(), count, ms(60_000)).await;
+            sleep(ms(1_000)).await;
+        }
+    };
+    let restart = |node| {
+        client.fleet.kill(node);
+        client.fleet.start(node);
+    };
+    count_victims_of(client, requests, restart).await
+}
+
+#[test]
+fn an_sdks_resends_kill_no_third_node_though_each_victim_is_replaced_at_once() {
+    for door in [0, 1, 4] {
+        tell(
+            |plan| plan.nodes = NODES,
+            async |client| {
+                assert_eq!(
+                    count_restarted_victims(client, door, |count| count < 5).await,
+                    2,
+                    "{door}"
+                );
+            },
+        );
+    }
+}
+
+#[test]
+fn a_client_that_never_stops_resending_is_held_for_longer_after_each_death() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let end = client.fleet.world.now() + ms(280_000);
+            let victims =
+                count_restarted_victims(client, 4, |_| client.fleet.world.now() < end).await;
+            // At most two at first, and two after each pause of 10, 20, 40 and 80 s.
+            assert!((3..=10).contains(&victims), "{victims}");
+        },
+    );
+}
+
+#[test]
+fn an_old_death_does_not_seem_recent_because_a_witness_was_paused() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, nodes) = (&client.fleet, ranked(client));
+            let pause = fleet.computer(nodes[2]).unwrap().pause();
+            fleet.kill(nodes[0]);
+            sleep(ms(40_000)).await;
+            drop(pause);
+            fleet.settle().await;
+            assert_one_more_death_is_borne(client, &CHANGE).await;
+        },
+    );
+}
+
+#[test]
+fn a_resend_waits_for_a_node_that_is_paused_for_a_minute() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let (fleet, wakes) = (&client.fleet, sleep(ms(60_000)));
+            let pause = fleet.computer(ranked(client)[0]).unwrap().pause();
+            sleep(ms(5_000)).await;
+            let awake = |node: &usize| {
+                fleet
+                    .world
+                    .storage
+                    .roster()
+                    .unwrap()
+                    .members
+                    .iter()
+                    .any(|it| it.address == node.to_string())
+            };
+            let nodes = Vec::from_iter(ranked(client).into_iter().filter(awake));
+            let (owner, door, write) = (nodes[0], nodes[NODES - 2], CHANGE);
+            client.send_numbered(door, DEADLY, &upsert(client, [0], 0), 0, CALM_PATIENCE).await;
+            let send = |count| client.send_numbered(door, DEADLY, &write, count, ms(60_000));
+            let _stall = fleet.world.cut(Place::Process(owner), Place::Bucket);
+            let kill = async {
+                sleep(ms(300)).await;
+                fleet.kill(owner);
+            };
+            assert!(!matches!(tokio::join!(send(1), kill).0, Attempt::Answered(_)));
+            tokio::time::sleep_until(wakes.deadline() - ms(10_000)).await;
+            let wake = async {
+                wakes.await;
+                drop(pause);
+            };
+            let (attempt, ()) = tokio::join!(send(2), wake);
+            assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+        },
+    );
+}
+
 /// Kills two owners in turn, each while it holds a resend of `write`.
 async fn kill_two_owners_with(client: &Client, write: &Operation) {
     client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
@@ -440,6 +563,8 @@ fn an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied()
 enum Return {
     BeforeTheDeath,
     AfterTheDeath,
+    /// And after the router has died too.
+    AfterBothDeaths,
 }
 
 /// One witness misses the news that a resend was served. The `restarted` ones, by rank, then forget it.
@@ -463,7 +588,7 @@ fn check_a_resend_after_a_missed_acquittal(restarted: &[usize], back: Return, co
             let (_, cut) = tokio::join!(resend, deafen);
             assert_resend_is_answered(client, &write, 2).await;
             sleep(ms(20_000)).await;
-            let cut = (back == Return::AfterTheDeath).then_some(cut);
+            let cut = (back != Return::BeforeTheDeath).then_some(cut);
             sleep(ms(60_000)).await;
             for &rank in restarted {
                 fleet.stop(nodes[rank]).await;
@@ -476,6 +601,10 @@ fn check_a_resend_after_a_missed_acquittal(restarted: &[usize], back: Return, co
                 }
             }
             fleet.kill(owner);
+            if back == Return::AfterBothDeaths {
+                fleet.kill(door);
+                fleet.start(door);
+            }
             drop(cut);
             fleet.settle().await;
             sleep(ms(40_000)).await;
@@ -515,10 +644,19 @@ fn an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_res
 }
 
 #[test]
-#[should_panic(expected = "known bug witness_misses_acquittal")]
 fn an_old_note_is_not_held_against_a_request_whose_server_died_before_the_witness_returned() {
+    check_a_resend_after_a_missed_acquittal(
+        &[1, 2],
+        Return::AfterTheDeath,
+        "the router knows better",
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug witness_misses_acquittal")]
+fn an_old_note_is_not_held_against_a_request_whose_server_and_router_have_both_died() {
     let complaint = "known bug witness_misses_acquittal";
-    check_a_resend_after_a_missed_acquittal(&[1, 2], Return::AfterTheDeath, complaint);
+    check_a_resend_after_a_missed_acquittal(&[1, 2], Return::AfterBothDeaths, complaint);
 }
 
 /// Sends one attempt at a query, and says whether an SDK would send another.
