@@ -75,3 +75,7 @@ Someone else staged a client that ignores `x-should-retry: false` and never stop
 Four real nodes, two of them of `f357e41`, were each restarted in the other's version under 3,242 resends. None failed, nobody was evicted, and each stop took about 2 s.
 
 At `c9951314`, `starved` 530004 gave up two or three calls in each of two runs. All nodes had been killed, and one was then paused for 35 s. To count neither would let a deadly request kill a third machine, so nothing was changed.
+
+The author of the rule for replaced nodes tried it on four real ones. One was killed and restarted every 20 s, four times, under resends. 18 of 3,728 calls were given up at `1bd9b7dc`, and none of 3,684 with the rule.
+With a kill about every 7 s it did not help: the check gave up one call before, and two after. In one the successor had joined under 2 s before the resend, and in the other no process took the dead one's address.
+To date a death by probing the address would cover those. It was not built, since then any client that resends over 2 s late could kill a third node.
