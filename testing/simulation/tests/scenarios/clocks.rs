@@ -167,6 +167,32 @@ fn a_resent_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_
 /// Nobody can then tell the freeze from more of the partition, and this write was never resent.
 #[test]
 fn an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran() {
+    freeze_routers_that_are_cut_off(ms(500), async |client, router, has_learned| {
+        // A pong that was held with it may yet show the router its freeze, and it then drops all that it holds.
+        client.fleet.world.wait_for(ms(100), has_learned).await;
+        succeed(client, router, upsert(client, [2], 0)).await;
+    });
+}
+
+/// The new write loses its race with the pong in about one telling of eight.
+#[test]
+#[should_panic(expected = "known bug woken_router_refuses_new_write")]
+fn a_router_that_has_just_woken_from_a_freeze_takes_a_new_write() {
+    for freeze in 500..520 {
+        freeze_routers_that_are_cut_off(ms(freeze), async |client, router, _| {
+            let attempt =
+                client.try_once(router, NAME, upsert(client, [2], 0), CALM_PATIENCE).await;
+            assert_ne!(attempt, Attempt::Refused(503), "known bug woken_router_refuses_new_write");
+            assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+        });
+    }
+}
+
+/// Each must drop the write that it held. What comes `afterwards` is told of one, and whether that knows of its freeze.
+fn freeze_routers_that_are_cut_off(
+    freeze: Duration,
+    afterwards: impl AsyncFn(&Client, usize, &dyn Fn() -> bool),
+) {
     tell(six_nodes_without_lease, async |client| {
         let (fleet, (owner, router)) = (&client.fleet, create(client).await);
         let _stuck =
@@ -178,7 +204,7 @@ fn an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_t
         let freezes = Vec::from_iter(others.map(|it| fleet.computer(it).unwrap().freeze()));
         let write = upsert(client, [1], 7);
         let meanwhile = async {
-            sleep(ms(500)).await;
+            sleep(freeze).await;
             drop(cut);
             succeed(client, owner, remove(1)).await;
             drop(freezes);
@@ -187,10 +213,8 @@ fn an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_t
         let attempts = join_all(routers.map(|it| client.send_abandoned(it, NAME, &write, None)));
         let (held, ()) = tokio::join!(attempts, meanwhile);
         assert_eq!(held, vec![Attempt::Refused(503); 5]);
-        // A pong that was held with it may yet show the router its freeze, and it then drops all that it holds.
         let has_learned = || fleet.cluster(router).unwrap().last_pause() != pause_before;
-        fleet.world.wait_for(ms(100), has_learned).await;
-        succeed(client, router, upsert(client, [2], 0)).await;
+        afterwards(client, router, &has_learned).await;
     });
 }
 
