@@ -422,6 +422,10 @@ fn meet_the_head_of_a_copy_from_our_epoch(undo: fn(&mut Plan)) {
             let is_kept = |place| rig.world.storage.read(&slot(NAME, 1, place)).is_some();
             assert!((0..4).all(is_kept), "entries were collected at the first restart");
             // An owner that is too new for our roster is another case, which gets a 503 and an alert.
+            let owner = freshet_storage::head::Head::decode(&other[HEAD]).unwrap().owner;
+            let ours = rig.world.storage.roster().unwrap().version;
+            let status = if owner.is_some_and(|it| it.admitted > ours) { 503 } else { 500 };
+            assert_eq!(rig.rows(NAME).await, Err(status));
             let theirs: freshet_cluster::Roster =
                 freshet_format::envelope::decode(&other[freshet_cluster::ROSTER_KEY]).unwrap();
             for _ in rig.world.storage.roster().unwrap().version.0..theirs.version.0 {
