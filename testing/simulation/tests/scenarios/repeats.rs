@@ -317,3 +317,29 @@ fn behind_a_proxy_a_refused_change_does_not_follow_a_deletion_that_found_nothing
         },
     );
 }
+
+#[test]
+fn a_call_that_got_a_424_can_be_made_again_with_or_without_a_key_or_a_count() {
+    let (key, count) = (("idempotency-key", "call"), ("x-stainless-retry-count", "1"));
+    for headers in [vec![], vec![count], vec![key], vec![key, count]] {
+        tell(
+            |plan| plan.nodes = 1,
+            async |client| {
+                let write = |headers: &[(&str, &str)], id: u64| {
+                    let request = http::Request::post(format!("/v2/namespaces/{OTHER}"));
+                    let request =
+                        headers.iter().fold(request, |it, pair| it.header(pair.0, pair.1));
+                    let key = serde_json::json!({"mode": "customer-managed", "key_name": "k"});
+                    let body = serde_json::json!({"upsert_rows": [{"id": id}], "encryption": key});
+                    super::keys::send(client, 0, request, body)
+                };
+                assert_eq!(write(&[], 1).await, 200);
+                for (is_revoked, status) in [(true, 424), (false, 200)] {
+                    client.fleet.world.storage.set_revoked("k", is_revoked);
+                    sleep(ms(70_000)).await;
+                    assert_eq!(write(&headers, 2).await, status, "{headers:?}");
+                }
+            },
+        );
+    }
+}
