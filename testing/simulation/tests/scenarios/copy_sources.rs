@@ -374,6 +374,33 @@ fn abandoned_copies_keep_no_deleted_sources_rows_among_the_destinations_objects(
     );
 }
 
+/// The same where an attempt waits for sponsors, and not for the roster.
+#[test]
+fn abandoned_copies_keep_no_deleted_sources_rows_on_a_node_that_has_sponsors() {
+    tell(
+        |plan| {
+            plan.settings.purge_within = ms(300_000);
+            (plan.lease, plan.sponsors) = (Duration::ZERO, 3);
+        },
+        async |client| {
+            let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
+            client.perform(NAME, Operation::Delete).await;
+            drop(stall);
+            let world = &client.fleet.world;
+            let deadline =
+                world.now() + freshet_simulation::purge_deadline(&client.fleet.plan.settings);
+            while world.now() < deadline {
+                sleep(ms(20_000)).await;
+                let _delay = world.sever(Place::Process(stalled.node), Place::Processes);
+                stalled.attempt(Some(KEY), ms(50)).await;
+            }
+            assert!(client.fleet.cluster(stalled.node).unwrap().has_sponsors());
+            assert_eq!(stalled.read().await, Answer::Absent, "no attempt was waited for");
+            assert_eq!(with_mark(client, "", b""), [""; 0]);
+        },
+    );
+}
+
 /// They are more than the source's head can record at once.
 #[test]
 fn a_burst_of_branches_of_one_source_all_succeed_and_share_the_looks_at_their_heads() {

@@ -853,25 +853,41 @@ fn a_request_that_was_served_and_then_turns_deadly_kills_no_third_node() {
 
 #[test]
 fn a_read_that_kills_its_node_counts_though_its_router_has_lost_the_bucket() {
-    tell(
-        // The read is held on its owner by having to wait for the roster.
-        |plan| (plan.nodes, plan.lease, plan.sponsors) = (NODES, ms(0), 0),
-        async |client| {
-            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
-            let (fleet, nodes) = (&client.fleet, ranked(client));
-            let cut_power = |owner| {
-                let outage = fleet.world.sever(Place::Process(nodes[NODES - 1]), Place::Bucket);
-                let silence = fleet.world.sever(Place::Process(owner), Place::Processes);
-                fleet.kill(owner);
-                (outage, silence)
-            };
-            drop(lose_owner_with_resend(client, &READ, 1, cut_power).await);
-            sleep(ms(60_000)).await;
-            fleet.settle().await;
-            // This fails if the router takes it on to a third node, which would answer.
-            lose_owner_with_resend(client, &READ, 2, |owner| fleet.kill(owner)).await;
-        },
-    );
+    // The read is held on its owner by having to wait for the roster.
+    lose_a_read_beside_an_outage(|plan| {
+        (plan.nodes, plan.lease, plan.sponsors) = (NODES, ms(0), 0)
+    });
+}
+
+#[test]
+fn a_read_that_kills_its_node_counts_in_an_outage_with_sponsors_too() {
+    lose_a_read_beside_an_outage(|plan| {
+        (plan.nodes, plan.lease, plan.sponsors) = (NODES, ms(0), 3);
+        // Here it is held by having to wait for a segment.
+        (plan.cache_bytes, plan.has_disks) = (1, false);
+    });
+}
+
+fn lose_a_read_beside_an_outage(adjust: fn(&mut Plan)) {
+    tell(adjust, async |client| {
+        client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+        if client.fleet.plan.sponsors > 0 {
+            client.insist(1_002, DEADLY, &upsert(client, 0..200, 0)).await;
+            client.await_index(DEADLY).await;
+        }
+        let (fleet, nodes) = (&client.fleet, ranked(client));
+        let cut_power = |owner| {
+            let outage = fleet.world.sever(Place::Process(nodes[NODES - 1]), Place::Bucket);
+            let silence = fleet.world.sever(Place::Process(owner), Place::Processes);
+            fleet.kill(owner);
+            (outage, silence)
+        };
+        drop(lose_owner_with_resend(client, &READ, 1, cut_power).await);
+        sleep(ms(60_000)).await;
+        fleet.settle().await;
+        // This fails if the router takes it on to a third node, which would answer.
+        lose_owner_with_resend(client, &READ, 2, |owner| fleet.kill(owner)).await;
+    });
 }
 
 /// Pauses the `witnesses` until they are evicted, and lets them return.

@@ -304,3 +304,31 @@ fn a_node_that_dropped_large_packets_returns_once_they_pass_and_no_other_ever_le
         },
     );
 }
+
+/// Sponsors are chosen and given up meanwhile, so the roster changes, but its members must not.
+#[test]
+fn a_fault_that_all_share_evicts_nobody_while_sponsors_change() {
+    for is_bucket_slow in [true, false] {
+        tell(
+            |plan| (plan.nodes, plan.lease, plan.sponsors) = (5, Duration::ZERO, 3),
+            async |client| {
+                let (world, _) = (&client.fleet.world, create(client).await);
+                let members = || {
+                    let roster = world.storage.roster().unwrap();
+                    Vec::from_iter(roster.members.iter().map(|it| it.incarnation))
+                };
+                let before = members();
+                if is_bucket_slow {
+                    for latency_ms in [500..=1_200, 100..=200].into_iter().cycle().take(60) {
+                        world.storage.set_weather(Weather::fair(latency_ms));
+                        sleep(ms(10_000)).await;
+                    }
+                } else {
+                    client.fleet.addresses().for_each(|it| world.network.drop_large_packets(it));
+                    sleep(ms(60_000)).await;
+                }
+                assert_eq!(members(), before);
+            },
+        );
+    }
+}
