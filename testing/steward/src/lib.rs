@@ -16,18 +16,14 @@ pub struct Known {
     /// `None` if it has no namespace.
     pub table: Option<Table>,
     is_retained: bool,
-    undoable_for: Duration,
+    /// With no retention of its own, its next deletion must be undoable for this long.
+    pub undoable_for: Duration,
     /// What an undeletion may bring back, and until when it must.
     deleted: Option<Table>,
     kept_until: Duration,
 }
 
 impl Known {
-    /// With no retention of its own, a deletion must be `undoable_for` this long.
-    pub fn new(undoable_for: Duration) -> Self {
-        Self { undoable_for, ..Self::default() }
-    }
-
     /// Follows a `change` that was `sent`, and `answered` with `status`. False if that status is wrong.
     #[must_use]
     pub fn follow(

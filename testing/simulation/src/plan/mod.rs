@@ -144,11 +144,10 @@ impl Default for Plan {
 }
 
 impl Plan {
-    /// For how long a deletion is sure to be kept, whichever node makes it, and whatever the clocks say.
+    /// For how long a deletion is kept, whichever node makes it.
     pub(crate) fn time_to_undelete(&self) -> Duration {
         let others = self.other_setups.iter().map(|it| it.settings.time_to_undelete());
-        let least = others.fold(self.settings.time_to_undelete(), Duration::min);
-        least.saturating_sub(2 * crate::world::STORE_CLOCK_TOLERANCE)
+        others.fold(self.settings.time_to_undelete(), Duration::min)
     }
 
     pub(crate) fn draw(dice: &Dice) -> Self {

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_model::request::parse_datetime;
 use freshet_storage::features::FORMAT_6;
@@ -121,14 +122,16 @@ impl Workload {
     /// Deletes the namespace, and soon asks for it back.
     pub(super) async fn delete_and_undo(self: &Arc<Self>, namespace: &str) {
         let (client, began) = (&self.client, self.client.moment());
-        let was_deleted = client.perform(namespace, Operation::Delete).await == Answer::Yes;
+        let deletion = client.perform(namespace, Operation::Delete);
+        let (answer, period) = client.fleet.time_deletion(namespace, deletion).await;
+        let was_deleted = answer == Answer::Yes;
         sleep(self.dice().span(ms(3_000))).await;
         if self.dice().chance(0.3) {
             return self.submit(namespace, Operation::Undelete, None).await;
         }
         match client.perform(namespace, Operation::Undelete).await {
             Answer::Yes => metrics::counter!("deletions undone").increment(1),
-            Answer::Absent if was_deleted && self.must_undelete(namespace, began) => {
+            Answer::Absent if was_deleted && self.must_undelete(namespace, began, period) => {
                 panic!("`{namespace}` was deleted at {began:?}, and cannot be brought back")
             }
             _ => {}
@@ -163,10 +166,10 @@ impl Workload {
     }
 
     /// Whether a deletion that was sent then is bound to be kept. No earlier purge is an excuse, and no clock.
-    fn must_undelete(&self, namespace: &str, sent: Moment) -> bool {
+    fn must_undelete(&self, namespace: &str, sent: Moment, period: Duration) -> bool {
         let are_earlier =
             |past: &mut Past| past.open_purges == 0 && past.purge_answered < Some(sent);
-        let kept_until = sent.time + self.plan().time_to_undelete();
+        let kept_until = sent.time + period;
         let is_in_time =
             self.is_within_retention(sent) || self.client.fleet.world.now() < kept_until;
         is_in_time && self.with_past(namespace, are_earlier)

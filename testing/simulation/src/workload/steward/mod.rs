@@ -33,9 +33,8 @@ impl Workload {
     /// Works until `end`.
     pub(crate) async fn act_as_steward(&self, end: Duration) {
         let (client, world) = (&self.client, &self.client.fleet.world);
-        let undoable_for = self.plan().time_to_undelete();
         while world.now() < end {
-            let known = || (format!("steward-{}", client.unique()), Known::new(undoable_for));
+            let known = || (format!("steward-{}", client.unique()), Known::default());
             let customer_key = world.dice.chance(0.5).then(|| format!("key-{}", client.unique()));
             let (pair, duplicates) = ([known(), known()], Vec::new());
             let mut steward = Steward {
@@ -93,7 +92,10 @@ impl Steward<'_> {
         let (method, path, body) = change.render(name, other_name, self.customer_key.as_deref());
         let call = Call { method: method.parse().expect("it is a method"), path, body };
         let sent = client.fleet.world.now();
-        let ((mut status, mut reply), duplicates) = calls::make(client, &call).await?;
+        let made;
+        (made, known.undoable_for) =
+            client.fleet.time_deletion(name, calls::make(client, &call)).await;
+        let ((mut status, mut reply), duplicates) = made?;
         if let Some(token) = reply["token"].as_str() {
             let poll = Call::get(format!("/v1/namespaces/{name}/operations/{token}"));
             (status, reply) = await_ending(client, |_| poll.clone().into_request(None)).await?;
