@@ -30,7 +30,7 @@ use freshet_storage::paths;
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::put_reminder;
 
-use self::upload::{Upload, delete_leftovers};
+use self::upload::{Upload, delete_leftovers, may_have_leftovers};
 use crate::archive::Archive;
 use crate::capture::{Captured, capture, list_log, read_head};
 use crate::catalog::Line;
@@ -198,10 +198,7 @@ impl Restorer<'_> {
             (head, outcome) = (self.change_if_free(name, restore, fill).await?, Restored::Now);
             // The swap itself may have outlasted the reminder.
             self.remind(name, epoch, wait_ms, due).await?;
-            if is_resumed
-                && head.contents.is_some()
-                && head.segments() == restored.contents.segments
-            {
+            if may_have_leftovers(&head, epoch, &restored.contents) {
                 delete_leftovers(bucket, name, epoch, &head).await?;
             }
         }

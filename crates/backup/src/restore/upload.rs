@@ -173,8 +173,18 @@ fn fold_bytes<'a>(mut schema: &'a Schema, entries: &'a [Entry]) -> u64 {
     2 * bytes
 }
 
-/// Deletes what other runs have uploaded for the reserved `epoch`, perhaps under another key. `head` has just been
-/// filled, so nobody can come to need that.
+/// Whether a run that has `uploaded` these contents for the reserved `epoch`, and then saved or found `head`, clears up.
+pub(super) fn may_have_leftovers(head: &Head, epoch: Epoch, uploaded: &Contents) -> bool {
+    let Some(contents) = &head.contents else { return false };
+    // Each run that shares a reservation adds an epoch.
+    let was_alone = head.epoch == epoch.next();
+    let has_won = contents.segments == uploaded.segments;
+    // Under the winner's key, a loser's segments are the winner's too, and a query may still be reading them.
+    has_won && !was_alone || contents.schema.encryption != uploaded.schema.encryption
+}
+
+/// Deletes what was uploaded in vain for the reserved `epoch`, perhaps under another key. `head` has been filled, so
+/// nobody can come to need that.
 pub(super) async fn delete_leftovers(
     bucket: &Bucket,
     name: &Name,

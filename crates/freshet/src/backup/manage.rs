@@ -126,7 +126,12 @@ async fn erase(location: &str, selection: &Selection, holds_too: bool) -> Result
 pub async fn verify(location: &str, at: Option<i64>, names: Vec<Name>) -> Result<()> {
     let archive = open_archive(location)?;
     let catalog = archive.catalog_at(at).await.with_context(|| format!("reading {location}"))?;
-    let lines = catalog.select(&Chosen { names, prefix: None }.into())?;
+    // The backup of a cluster that has no namespaces is sound, though there is nothing to restore.
+    let lines = if names.is_empty() {
+        Vec::from_iter(catalog.namespaces)
+    } else {
+        catalog.select(&Chosen { names, prefix: None }.into())?
+    };
     let transfers = transfers(&archive.host, None);
     let verifying = freshet_backup::verify(&archive, &transfers, &lines);
     let results = showing("verifying", &transfers, verifying).await;
@@ -141,5 +146,6 @@ pub async fn verify(location: &str, at: Option<i64>, names: Vec<Name>) -> Result
     let (backup, all) = (time_text(catalog.time), lines.len());
     let unsound = results.iter().filter(|result| !matches!(result.as_deref(), Ok([]))).count();
     ensure!(unsound == 0, "in the backup {backup}, {unsound} of {all} namespaces are not sound");
-    Ok(writeln!(stdout(), "The backup {backup} is sound.")?)
+    let remark = if all == 0 { ", but holds no namespaces" } else { "" };
+    Ok(writeln!(stdout(), "The backup {backup} is sound{remark}.")?)
 }

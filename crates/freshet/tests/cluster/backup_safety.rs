@@ -48,6 +48,17 @@ async fn the_schedule_of_a_lost_cluster_removes_nothing_until_the_new_one_is_res
 }
 
 #[tokio::test]
+async fn a_backup_of_no_namespaces_is_sound_but_restores_nothing() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    let ran = tool(&cluster, &format!("verify --backup {archive}")).await.ok();
+    assert!(ran.stdout.contains("holds no namespaces"), "{ran:?}");
+    tool(&cluster, &format!("verify --backup {archive} typo")).await.failed("does not hold");
+    tool(&cluster, &format!("restore --from {archive}")).await.failed("holds no");
+}
+
+#[tokio::test]
 async fn a_restore_drill_gives_its_cluster_no_say_over_the_backups() {
     let ((lost, standby), folder) = (tokio::join!(start(1), start(1)), Folder::new());
     let (client, archive) = (standby.client(0), folder.0.path().display());

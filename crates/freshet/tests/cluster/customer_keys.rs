@@ -327,6 +327,22 @@ async fn a_restore_that_is_resumed_under_another_key_leaves_nothing_under_the_fi
 }
 
 #[tokio::test]
+async fn a_restore_that_loses_to_a_rival_leaves_nothing_under_its_own_key() {
+    let cluster = start(1).await;
+    let matter = create(&cluster.client(0), "matter", "key-1").await;
+    matter.until_indexed(&cluster.client(0)).await;
+    tool(&cluster, "backup --to s3://freshet/kept").await.ok();
+    let all = Profile { latency: Some(Latency::between(400, 400)), ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    let restore = async |key| {
+        let line = format!("restore --from s3://freshet/kept matter --as back --rekey *={key}");
+        tool(&cluster, &line).await.succeeded.then_some(key)
+    };
+    let (first, second) = tokio::join!(restore("key-2"), restore("key-3"));
+    assert_under(&cluster, "namespaces/back/segments/", first.xor(second).unwrap(), &[""]).await;
+}
+
+#[tokio::test]
 async fn a_revoked_key_does_not_make_a_poll_say_that_a_finished_copy_has_failed() {
     let cluster = start(2).await;
     let client = cluster.client(0);

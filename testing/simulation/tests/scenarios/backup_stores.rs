@@ -242,6 +242,28 @@ fn a_backup_over_a_narrow_link_only_takes_longer() {
 }
 
 #[test]
+fn a_file_that_the_store_can_never_take_fails_its_namespace_at_once() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let mut operator = Operator::new(client);
+            let refuse = |verb, key: &str, _| {
+                let refuses = verb == Verb::Put && key.starts_with("data/");
+                let refusal = refuses.then(|| StoreError::Unacceptable("over quota".into()));
+                async { refusal.map_or(Ok(()), Err) }.boxed()
+            };
+            operator.archive.bucket = operator.front(&operator.archive.bucket, Box::new(refuse));
+            let (Operator { host, cluster, archive }, options) = (&operator, &Options::default());
+            let (transfers, began) = (&Transfers::new(host.clone(), 4 << 20), host.now());
+            let taken = freshet_backup::take(cluster, archive, transfers, options).await.unwrap();
+            assert!(taken.failures[0].1.to_string().contains("over quota"), "{taken:?}");
+            assert!(host.now() - began < ms(10_000), "it took {:?}", host.now() - began);
+        },
+    );
+}
+
+#[test]
 fn an_erasure_leaves_nothing_on_a_store_that_lists_folder_by_folder() {
     tell(
         |plan| plan.indexers = 0,
@@ -317,6 +339,28 @@ async fn restore_with_a_pause(client: &Client, pause: impl AsyncFn(&str)) -> Str
     pause(&segment).await;
     assert_eq!(restore.await, Restored::Now);
     segment
+}
+
+#[test]
+fn a_restore_deletes_what_a_later_rival_had_uploaded_when_it_was_killed() {
+    tell(
+        |plan| plan.indexers = 0,
+        async |client| {
+            client.perform(NAME, upsert(client, [1], 0)).await;
+            let (storage, rivals) = (&client.fleet.world.storage, std::sync::OnceLock::new());
+            let run_rival = async |_: &str| {
+                let rival = restore_with_a_pause(client, async |segment| {
+                    rivals.set(segment.to_owned()).unwrap();
+                    sleep(HOUR).await;
+                });
+                assert!(tokio::time::timeout(MINUTE, rival).await.is_err());
+                assert!(storage.read(rivals.get().unwrap()).is_some());
+            };
+            let own = restore_with_a_pause(client, run_rival).await;
+            assert!(storage.read(&own).is_some());
+            assert!(storage.read(rivals.get().unwrap()).is_none());
+        },
+    );
 }
 
 #[test]
