@@ -283,23 +283,15 @@ impl Snapshot {
 
     /// No less than its exact logical bytes, of which [`Self::size`] gives an estimate.
     pub fn most_logical_bytes(&self) -> u64 {
-        let in_tail = self.chunks().map(Chunk::document_bytes);
-        self.0
-            .segments
-            .iter()
-            .map(LiveSegment::most_logical_bytes)
-            .chain(in_tail)
-            .fold(0, u64::saturating_add)
+        let in_segments = self.0.segments.iter().map(LiveSegment::most_logical_bytes);
+        in_segments.fold(self.0.tail.size().logical_bytes, u64::saturating_add)
     }
 
     /// Whether its rows have `limit` logical bytes or more, or `None` if that takes a further call. It reads no more
     /// hidden rows than it must, and none twice.
     pub fn has_reached(&self, limit: u64, reader: &Reader) -> Result<Option<bool>, ReadError> {
-        let Contents { schema, segments, tail, .. } = &*self.0;
-        let in_tail: u64 = tail.select(None)?.documents(tail).map(|it| it.logical_bytes()).sum();
-        if segments.iter().map(LiveSegment::most_logical_bytes).fold(in_tail, u64::saturating_add)
-            < limit
-        {
+        let Contents { schema, segments, .. } = &*self.0;
+        if self.most_logical_bytes() < limit {
             return Ok(Some(false));
         }
         for live in segments {

@@ -42,6 +42,25 @@ async fn revoking_one_of_a_tenants_keys_spares_the_other_and_the_rest_of_the_fil
     assert!(text.starts_with("# Ask Ann first.") && text.ends_with("name = oops\n"), "{text}");
 }
 
+#[tokio::test]
+async fn a_key_is_revoked_though_the_reader_of_the_log_has_gone() {
+    let tenants = Tenants::start().await;
+    let (node, file) = (tenants.cluster.node(0), &tenants.file());
+    std::fs::remove_file(node.log()).unwrap();
+    assert!(Command::new("mkfifo").arg(node.log()).status().unwrap().success());
+    let reader = std::fs::File::options().read(true).write(true).open(node.log()).unwrap();
+    node.terminate().await;
+    node.spawn().unwrap();
+    std::fs::remove_file(node.log()).unwrap();
+    std::fs::write(node.log(), "").unwrap();
+    drop(reader);
+
+    // Loading this key is logged.
+    let key = tenants.mint("acme --access write --prefix acme-").await;
+    run(file, &format!("keys revoke {}", ids(&run(file, "keys list").unwrap())[0])).unwrap();
+    tenants.until_status(&key, 401).await;
+}
+
 #[test]
 fn commands_that_change_a_key_file_together_lose_no_change() {
     let folder = Folder::new();
@@ -336,6 +355,25 @@ async fn deleting_the_largest_rows_makes_room_under_a_quota() {
     }
     assert_eq!(write(json!({"deletes": Vec::from_iter(1..1000)})).await, 200);
     assert_eq!(write(json!({"upsert_rows": rows[1..2]})).await, 403, "small rows make no room");
+}
+
+#[tokio::test]
+async fn a_row_that_is_deleted_before_it_is_indexed_is_not_billed() {
+    let cluster = Cluster::start(1, &[]).await;
+    cluster.indexer(0).terminate().await;
+    let client = cluster.client(0);
+    let post = async |path: String, body: Value| {
+        let path = format!("/v2/namespaces/{path}");
+        send(&client, "POST", &path, &body.to_string()).await.ok().unwrap()
+    };
+    let rows = [json!({"id": 1, "text": "x"}), json!({"id": 2, "text": "x".repeat(2_000)})];
+    let mut bills = Vec::new();
+    for (name, rows) in [("small", &rows[..1]), ("both", &rows[..])] {
+        post(name.into(), json!({"upsert_rows": rows})).await;
+        post(name.into(), json!({"deletes": [2]})).await;
+        bills.push(post(format!("{name}/query"), json!({"top_k": 1})).await["billing"].take());
+    }
+    assert_eq!(bills[0], bills[1]);
 }
 
 #[tokio::test]

@@ -62,6 +62,8 @@ impl LiveChunk {
 struct Entry {
     chunk: Chunk,
     live_rows: u32,
+    /// The logical bytes of those.
+    live_bytes: u64,
     /// Whether it deleted or overwrote a row of an earlier entry.
     hides_rows: bool,
 }
@@ -107,8 +109,10 @@ impl Tail {
         for (id, row) in chunk.ids() {
             match self.latest.insert(id.clone(), Latest { sequence, row }) {
                 None => new_ids.push(id),
-                Some(Latest { sequence, row: Some(_) }) => {
-                    self.entries[(sequence - self.first_sequence) as usize].live_rows -= 1;
+                Some(Latest { sequence, row: Some(row) }) => {
+                    let entry = &mut self.entries[(sequence - self.first_sequence) as usize];
+                    entry.live_rows -= 1;
+                    entry.live_bytes -= entry.chunk.documents()[row as usize].logical_bytes();
                     let holder = self.chunks.partition_point(|it| it.entries.end <= sequence);
                     self.chunks[holder].hide(id);
                     hides_rows = true;
@@ -116,7 +120,8 @@ impl Tail {
                 Some(_) => {}
             }
         }
-        self.entries.push(Entry { chunk: chunk.clone(), live_rows: chunk.rows(), hides_rows });
+        let (live_rows, live_bytes) = (chunk.rows(), chunk.document_bytes());
+        self.entries.push(Entry { chunk: chunk.clone(), live_rows, live_bytes, hides_rows });
         self.chunks.push(LiveChunk {
             chunk: chunk.clone(),
             hidden: Hidden::default(),
@@ -179,10 +184,10 @@ impl Tail {
 
     pub fn size(&self) -> Size {
         let mut size = Size::default();
-        for &Entry { ref chunk, live_rows, .. } in &self.entries {
+        for &Entry { ref chunk, live_rows, live_bytes, .. } in &self.entries {
             let (rows, bytes) = chunk.backlog();
             size.rows += u64::from(live_rows);
-            size.logical_bytes += crate::prorate(chunk.document_bytes(), live_rows, chunk.rows());
+            size.logical_bytes += live_bytes;
             size.unindexed_rows += rows;
             size.unindexed_bytes += bytes;
         }
