@@ -41,7 +41,8 @@ The next block's length and checksum happened to pass for two more cells, of whi
 | `--keep` skips a folder that the store does not list | Such names have [other folders](bugs/unlisted_name_is_not_erased.md) now. |
 | Each failed pass slows the rest | That code has gone. |
 | A drill's written copy passes for a recovery | [Fixed](bugs/drill_lets_keep_destroy_backup.md) for backups. [Fixed](bugs/restore_passes_over_changed_copy.md) for restores. |
-| A rival restore leaves orphans | The visit that its reminder brings deletes them within the hour, and the census any later ones. |
+| A rival restore leaves orphans | [Fixed](bugs/rival_restore_leaves_other_key.md) where they are under another key. The visit that its reminder brings deletes the rest within the hour, and the census any later ones. |
+| `verify --backup` fails on a backup of no namespaces | [Fixed](bugs/verify_fails_on_empty_backup.md). |
 | A sweep aborts a running restore's uploads | [Fixed](bugs/sweep_aborts_restore.md). |
 | An upload that outlasts its reminder is purged late | [Fixed](bugs/slow_restore_is_purged_late.md). |
 | A backup prunes what it copied for a namespace that failed | No bug. No backup names those files, the command exits with 1, and the next copies them again. Only a killed command is promised to keep its files. Kept for ever, they would hold deleted rows beyond `--keep`. |

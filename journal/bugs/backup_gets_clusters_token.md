@@ -17,4 +17,4 @@ Each `BACKUP_` variable replaced only its namesake.
 
 Each provider's credentials are replaced as a group, as the names of an endpoint were.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

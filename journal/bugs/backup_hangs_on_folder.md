@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** crash or hang
 - **Found by:** an independent tester of the known issues
-- **Test:** `a_file_that_a_folder_can_never_take_is_a_lasting_error` in `crates/bucket/src/folder_store.rs`
+- **Test:** `a_file_that_a_folder_can_never_take_is_a_lasting_error` in `crates/bucket/src/folder_store.rs`, and `a_file_that_the_store_can_never_take_fails_its_namespace_at_once` in `testing/simulation/tests/scenarios/backup_stores.rs`
 
 ## How it showed
 
@@ -17,4 +17,4 @@ Only four kinds of error counted as lasting. Even those reached the command as a
 
 A file that is too large, a quota and an impossible name are lasting too. Such an error ends its namespace at the second attempt, with the store's reason.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

@@ -18,4 +18,4 @@ Each judged a slot from listed sizes by a rule of its own.
 
 `log/listed.rs` is the one judge of a listed slot, and believes no seals in one that the head knows to be filled. The backup's own reader is gone. A committed entry's spare is tried whatever became of its other keys.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

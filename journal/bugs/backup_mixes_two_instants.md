@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester of the promises
-- **Test:** `a_backup_that_has_a_write_has_the_settings_that_were_made_before_it` and `a_backup_finds_one_instant_though_the_settings_never_stop_changing` in `testing/simulation/tests/scenarios/backup_stores.rs`
+- **Test:** `a_backup_that_has_a_write_has_the_settings_that_were_made_before_it` and `a_backup_finds_one_instant_though_the_settings_never_stop_changing` in `testing/simulation/tests/scenarios/backup_stores.rs`, and `a_setting_that_is_made_after_a_backup_has_read_the_head_is_not_left_behind_by_a_write` in `testing/simulation/tests/scenarios/backup_stores.rs`
 
 ## How it showed
 
@@ -21,4 +21,4 @@ It compares by `Head::change_since`, as the nodes do. If the settings have chang
 
 At first a change of settings only made the backup try again. It then never ended under the reporter's own script, which changes them all the time.
 
-The second test was seen to fail. The first was written with the fix, and was not.
+The first test passes [without the fix](../tests-without-their-fixes.md). The others fail.

@@ -17,4 +17,4 @@ Each namespace wrote its key's canary.
 
 A backup or a restore tries each key once.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

@@ -17,7 +17,7 @@ Beyond nine unsaved tables the oldest was dropped, and tables were saved only on
 
 A table is saved as soon as it is closed. With nine unsaved, the last counts on by key alone, so nothing is dropped.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.
 
 ## Cost
 

@@ -17,4 +17,4 @@ The listing was cut into ranges, each ended by comparing bytes. SeaweedFS lists 
 
 The ranges overlap. Each goes on until it has passed its end in both orders.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

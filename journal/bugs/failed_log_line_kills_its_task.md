@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** security
-- **Test:** `logging_goes_on_while_the_reader_stalls_and_after_it_has_gone` in `crates/freshet/src/serve/log_queue.rs`
+- **Test:** `logging_goes_on_while_the_reader_stalls_and_after_it_has_gone` in `crates/freshet/src/serve/log_queue.rs`, and `a_key_is_revoked_though_the_reader_of_the_log_has_gone` in `crates/freshet/tests/cluster/key_lifecycle.rs`
 
 ## How it showed
 
@@ -17,8 +17,8 @@ which panics.
 
 ## Fix
 
-Lines go through a bounded queue to one thread, which drops and counts what it cannot write. The test is of that queue,
-so it was not seen to fail first.
+Lines go through a bounded queue to one thread, which drops and counts what it cannot write. The first test is of that queue.
+The second fails [without the fix](../tests-without-their-fixes.md).
 
 Each process-wide task and thread is also marked as [vital](../../crates/host/src/vital.rs), so that its panic ends the
 process, and a panic's message goes through the same queue. `a_panic_in_a_vital_loop_is_logged_and_ends_the_process` in

@@ -17,4 +17,4 @@ By a trace of system calls: the first backup never synced the folders above its 
 
 A PUT syncs every folder above its file, and a deletion each that it changed. A listing syncs what it shows, since a command that was killed may not have.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

@@ -17,4 +17,4 @@ A large PUT to a folder reported no progress, so it seemed to hang after 12 s.
 
 A file goes in pieces of 4 MiB, which are [paced](narrow_link_backs_up_nothing.md). An abandoned piece is conditional, so it cannot come back after an erasure.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

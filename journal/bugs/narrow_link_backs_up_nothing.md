@@ -26,4 +26,4 @@ Pacing only the uploads. The reads of the cluster's segments then filled the sam
 A command starts with 256 KiB in flight, and doubles that each round trip. A request that hangs is resent only after ten seconds or more.
 A restore's segments of 32 MiB or more are still sent as a node sends them, unpaced.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

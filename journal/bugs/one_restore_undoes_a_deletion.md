@@ -19,4 +19,4 @@ Each restore has an id, which it keeps when it is run again. A head remembers th
 
 Looking for the swap among the head's claims was rejected. Every query of an absent name can add a claim, and so push it out.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

@@ -41,4 +41,4 @@ A command that has lost the lock can leave a placeholder, whose key has an erase
 | Commit by naming the catalogs in the lock | That fences the catalogs, but not an upload of erased rows. And one damaged object would hide every backup |
 | Conditional deletions | Not every store has them, and the same bytes have the same tag |
 
-The tests were written with the fix, and were not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

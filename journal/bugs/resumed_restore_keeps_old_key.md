@@ -19,4 +19,4 @@ The key's fingerprint is part of the name. Once the namespace is there, a resume
 
 The name alone was tried first. The rows then stayed under the old key, as orphans.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

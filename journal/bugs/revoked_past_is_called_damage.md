@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** an independent reviewer of the design, and an independent tester of other stores and file systems
-- **Test:** `a_deleted_log_under_a_revoked_key_is_not_called_damaged_and_is_purged` in `crates/freshet/tests/cluster/customer_keys.rs`
+- **Test:** `a_deleted_log_under_a_revoked_key_is_not_called_damaged_and_is_purged` in `crates/freshet/tests/cluster/customer_keys.rs`, and `a_key_that_is_refused_only_as_an_entry_is_repaired_is_not_taken_for_damage` in `testing/simulation/tests/scenarios/backups.rs`
 
 ## How it showed
 
@@ -18,4 +18,4 @@ The reader turned a refusal into damage, so that such a log could still be seale
 A refusal stays a refusal. No seal is under a customer's key, so a refused key counts as an entry. Before, with a seal or nothing beside it, it could pass for the log's end.
 The collector's look at an entry's last bytes no longer fails on one either, which had kept a purge from ending (`revoked_namespace_is_never_purged`).
 
-The test was written with the fix, and was not seen to fail without it. It does not stage the refusal during a repair.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

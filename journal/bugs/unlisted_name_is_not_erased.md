@@ -15,6 +15,6 @@ SeaweedFS's listings do not enter a folder that ends in `.versions`, or is `.upl
 
 ## Fix
 
-A listing of such a folder is told to start inside it. An archive escapes those names, and an erasure also deletes by name what an earlier build stored there.
+A listing of such a folder is told to start inside it. An archive escapes those names, and an erasure also deletes what an earlier build stored there.
 
-The test was written with the fix, and was not seen to fail without it.
+It was tested [without the fix](../tests-without-their-fixes.md) too.

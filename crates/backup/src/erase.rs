@@ -8,9 +8,7 @@ use freshet_storage::errors::unavailable;
 
 use crate::archive::Archive;
 use crate::catalog::Selection;
-use crate::history::History;
-use crate::image::File;
-use crate::inventory::{self, Folder};
+use crate::inventory;
 use crate::layout;
 use crate::lock::{Lock, is_archive, locked};
 use crate::pacing::Pacer;
@@ -55,8 +53,7 @@ pub async fn erase(
             .filter(|name| selection.includes(name))
             .partition(|name| !holds_too && known.get(name).is_some_and(|it| it.is_held));
         for name in erased.iter().filter(|name| layout::may_be_unlisted(name)) {
-            add_unlisted(archive, &history, name, inventory.entry(name.clone()).or_default())
-                .await?;
+            inventory::add_unlisted(&mut inventory, &archive.bucket, name).await?;
         }
         if history.namespaces.extract_if(.., |name, _| erased.contains(name)).count() > 0 {
             removal::strike(&lock, erased.clone(), history.times.clone()).await?;
@@ -78,21 +75,4 @@ pub async fn erase(
         })
     };
     locked(archive, Arc::new(Pacer::new(archive.host.clone())), work).await
-}
-
-/// Adds to `folder` the keys under which an earlier build would have stored what the catalogs name.
-async fn add_unlisted(
-    archive: &Archive,
-    history: &History,
-    name: &Name,
-    folder: &mut Folder,
-) -> Result<(), Error> {
-    for id in history.images_since(name, i64::MIN) {
-        let image = archive.image(name, folder, id).await?;
-        for file in image.files().map(|(file, _)| file).chain([File::Image(id)]) {
-            let sizes = folder.files.entry(file).or_default().entry(None).or_default();
-            sizes.entry(layout::key(name, file, None, 0)).or_default();
-        }
-    }
-    Ok(())
 }

@@ -17,6 +17,8 @@ const CONCURRENT_CATALOGS: usize = 8;
 pub(crate) struct History {
     /// Those of the backups, oldest first.
     pub times: Vec<i64>,
+    /// That of the newest backup that was found, even if its catalog is damaged.
+    pub last_time: Option<i64>,
     /// The newest catalog that can be read.
     pub latest: Catalog,
     pub namespaces: BTreeMap<Name, Archived>,
@@ -37,8 +39,9 @@ impl History {
     pub async fn read(archive: &Archive, doomed: &BTreeSet<String>) -> Result<Self, Error> {
         let mut times = archive.times().await?;
         times.retain(|time| !doomed.contains(&catalog_key(*time)));
+        let mut history = Self { last_time: times.last().copied(), ..Self::default() };
         let catalogs = stream::iter(times).map(|time| archive.catalog(time));
-        let (mut catalogs, mut history) = (catalogs.buffered(CONCURRENT_CATALOGS), Self::default());
+        let mut catalogs = catalogs.buffered(CONCURRENT_CATALOGS);
         while let Some(catalog) = catalogs.next().await {
             match catalog {
                 // That must not stop all later backups.

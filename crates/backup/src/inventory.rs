@@ -89,6 +89,18 @@ pub(crate) async fn list(
     Ok(inventory)
 }
 
+/// Adds what an earlier build stored of `name`. Some stores show that only in a listing of that very folder.
+pub(crate) async fn add_unlisted(
+    inventory: &mut Inventory,
+    bucket: &Bucket,
+    name: &Name,
+) -> Result<(), Error> {
+    for listed in list_all(bucket, &layout::plain_folder(name)).await? {
+        add(inventory, listed);
+    }
+    Ok(())
+}
+
 /// Lists all under `prefix`, in ranges side by side, which overlap. The `likely` keys only serve to choose those.
 pub(crate) fn list_in_ranges<'a, Keys: Iterator<Item = String>>(
     bucket: &'a Bucket,

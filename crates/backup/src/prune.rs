@@ -74,9 +74,10 @@ pub(crate) async fn prune(
     }
     let judge = |(name, folder): (Name, Folder)| {
         let mut kept = history.images_since(&name, oldest);
+        let has_expired = history.images_since(&name, i64::MIN).len() > kept.len();
         let present = folder.files.keys().filter_map(|file| file.image_id());
         kept.extend(present.filter(|id| in_use.contains(id) && !erased.contains(&name)));
-        garbage(archive, name, folder, Vec::from_iter(kept))
+        garbage(archive, name, folder, Vec::from_iter(kept), has_expired)
     };
     let mut judged = stream::iter(inventory).map(judge).buffer_unordered(CONCURRENT_FOLDERS);
     let (mut images, mut bytes, mut failure) = (Vec::new(), 0, None);
@@ -107,17 +108,19 @@ async fn unfinished_catalogs(archive: &Archive, latest: i64) -> Result<Vec<Strin
     Ok(listed.into_iter().filter(is_garbage).map(|it| it.key).collect())
 }
 
-/// The part of `folder` that none of the `kept` images needs. Those are in order.
+/// The part of `folder` that none of the `kept` images needs. Those are in order. If another image `has_expired`, it
+/// may have been deleted by hand, and so be no sign of that.
 async fn garbage(
     archive: &Archive,
     name: Name,
     mut folder: Folder,
     kept: Vec<ObjectId>,
+    has_expired: bool,
 ) -> Result<Folder, Error> {
     let is_unnamed =
         |file: &File| file.image_id().is_some_and(|it| kept.binary_search(&it).is_err());
     let needs_look = folder.files.iter().any(|(file, copies)| is_unnamed(file) || copies.len() > 1);
-    if !kept.is_empty() && !needs_look {
+    if !kept.is_empty() && !needs_look && !has_expired {
         folder.files.clear();
         return Ok(folder);
     }

@@ -66,7 +66,11 @@ impl Inherited {
             if let Err(Error::Damaged(_)) = found {
                 inherited.is_incomplete = true;
             } else if let Some((removal, _)) = found? {
-                removal.edit_catalogs(lock).await?;
+                match removal.edit_catalogs(lock).await {
+                    // That must not stop all later backups. Nothing is removed until the catalog is deleted.
+                    Ok(()) | Err(Error::Damaged(_)) => {}
+                    Err(error) => return Err(error),
+                }
                 inherited.doomed.extend(removal.keys);
                 inherited.names.extend(removal.names);
             }
@@ -94,16 +98,23 @@ impl Removal {
         delete_now(lock, &[key]).await
     }
 
+    /// If one is damaged, it fails only once it has edited the others.
     async fn edit_catalogs(&self, lock: &Lock) -> Result<(), Error> {
+        let mut damage = None;
         for key in self.backups.iter().copied().map(catalog_key) {
-            let Some((mut catalog, tag)) = lock.archive.read::<Catalog>(&key).await? else {
+            let found = lock.archive.read::<Catalog>(&key).await;
+            if let Err(error @ Error::Damaged(_)) = found {
+                damage = Some(error);
+                continue;
+            }
+            let Some((mut catalog, tag)) = found? else {
                 continue;
             };
             if catalog.namespaces.extract_if(.., |name, _| self.names.contains(name)).count() > 0 {
                 lock.replace(&lock.archive.bucket, &key, tag, envelope::encode(&catalog)).await?;
             }
         }
-        Ok(())
+        damage.map_or(Ok(()), Err)
     }
 }
 

@@ -93,14 +93,28 @@ pub async fn take(
         )?;
         let (inventory, keys) = (Mutex::new(inventory), TriedKeys::default());
         let unmatched = &Mutex::new(UnmatchedKeys::of(rekeys));
-        let backup =
-            Backup { source, lock: &lock, previous, transfers, rekeys, unmatched, keys, inventory };
+        let backup = Backup {
+            source,
+            lock: &lock,
+            previous,
+            transfers,
+            rekeys,
+            unmatched,
+            keys,
+            inventory,
+            findings: Mutex::default(),
+        };
         let results = passes::run(transfers, &names, |name| backup.back_up(name)).await;
-        let inventory = backup.inventory.into_inner();
+        let (inventory, findings) = (backup.inventory.into_inner(), backup.findings.into_inner());
+        if let Some(name) =
+            selection.unmatched(names.iter().filter(|it| !findings.unused.contains(it)))
+        {
+            return Err(Error::NotFound(name));
+        }
 
         let (namespaces, failures) = lines(previous, selection, results);
         let time = unused_time(archive, source.time_of_day()).await?;
-        let follows = history.times.last().copied();
+        let follows = history.last_time;
         let catalog = Catalog { time, began, follows, source: source.location(), namespaces };
         lock.create(&archive.bucket, &catalog_key(time), envelope::encode(&catalog)).await?;
 
@@ -108,8 +122,7 @@ pub async fn take(
             previous.namespaces.get(name).is_none_or(|old| old.image != line.image)
         };
         let changed = catalog.namespaces.iter().filter(is_new).count();
-        // Such a refusal may mean that this is not the cluster whose backups these are.
-        let keep = keep.filter(|_| !failures.iter().any(|(_, it)| matches!(it, Error::Invalid(_))));
+        let keep = keep.filter(|_| !findings.may_be_other_cluster);
         let age_ms = keep.and_then(|keep| i64::try_from(keep.as_millis()).ok());
         let oldest = age_ms.map_or(i64::MIN, |age| began.saturating_sub(age).min(time));
         history.add(catalog.clone());
@@ -184,6 +197,16 @@ struct Backup<'a> {
     unmatched: &'a Mutex<UnmatchedKeys>,
     keys: TriedKeys,
     inventory: Mutex<Inventory>,
+    findings: Mutex<Findings>,
+}
+
+/// What the namespaces have shown about a backup as a whole.
+#[derive(Default)]
+struct Findings {
+    /// Whether one of them does not [succeed](succession) what the archive has.
+    may_be_other_cluster: bool,
+    /// The names that no namespace has ever had. A refused request leaves a head too.
+    unused: BTreeSet<Name>,
 }
 
 impl Backup<'_> {
@@ -193,8 +216,18 @@ impl Backup<'_> {
         let Captured { head, image, is_unsettled } =
             capture(&archive.host, self.source, name).await?;
         let folder = self.inventory.lock().get(name).cloned().unwrap_or_default();
-        succession::check(archive, (name, self.previous, &folder), head.as_ref(), image.as_ref())
-            .await?;
+        let succeeds = succession::check(
+            archive,
+            (name, self.previous, &folder),
+            head.as_ref(),
+            image.as_ref(),
+        )
+        .await;
+        self.findings.lock().may_be_other_cluster |= matches!(succeeds, Err(Error::Invalid(_)));
+        succeeds?;
+        if image.is_none() && head.as_ref().is_some_and(Head::is_new) {
+            self.findings.lock().unused.insert(name.clone());
+        }
         let Some((head, mut image)) = head.zip(image) else { return Ok(None) };
         self.unmatched.lock().note(&image.stored_under);
         image.stored_under = rekey(self.rekeys, &image.stored_under);

@@ -139,9 +139,11 @@ fn write(root: &Path, key: &str, body: &[u8], when: &Precondition) -> io::Result
     let holds = || {
         io::Result::Ok(*when == Precondition::None || when.holds_for(read(&path, None)?.as_ref()))
     };
+    // The caller may count on the file that is in the way: it may be that of its own attempt, whose sync failed.
+    let refuse = || sync_if_allowed(folder).map(|()| None);
     // What is refused must not reach the disk even as a partial file.
     if !holds()? {
-        return Ok(None);
+        return refuse();
     }
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     let mut partial = tempfile::Builder::new().suffix(PARTIAL_SUFFIX).tempfile_in(folder)?;
@@ -154,7 +156,8 @@ fn write(root: &Path, key: &str, body: &[u8], when: &Precondition) -> io::Result
     }
     let turn = take_turn(folder, &path)?;
     if !holds()? {
-        return Ok(None);
+        drop(turn);
+        return refuse();
     }
     partial.persist(&path)?;
     drop(turn);
@@ -281,6 +284,15 @@ mod tests {
         assert_synced(&["new/root/a"]);
         files.delete(&["a/b/1".into()]).await.unwrap();
         assert_synced(&["new/root/a"]);
+    }
+
+    #[tokio::test]
+    async fn a_put_that_finds_its_file_there_syncs_it() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("a"), "rows").unwrap();
+        let files = FolderStore::new(folder.path()).unwrap();
+        let put = files.put("a", "rows".into(), Precondition::Absent).await;
+        assert!(matches!(put, Err(StoreError::Refused)) && SYNCED.lock().contains(folder.path()));
     }
 
     #[tokio::test]

@@ -4,16 +4,22 @@
 //! namespace as it would a damaged one: it gets the key's error, and only a deletion succeeds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use freshet_bucket::StoreError;
 use freshet_model::{CustomerKey, Encryption, Error, Name};
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{Ending, KEY_CHECK_INTERVAL, Replica, wipe_caches};
+use freshet_storage::canary::is_store_answering;
 use freshet_storage::paths::{self, Side};
 use futures::{FutureExt, StreamExt, stream};
 
 use crate::registry::Registry;
 
 const CONCURRENT_CHECKS: usize = 256;
+/// An object that fails so often in a row, while the store answers other reads, counts as refused.
+const MAX_OBJECT_FAILURES: usize = 8;
+const OBJECT_PAUSE: Duration = Duration::from_millis(500);
 
 /// Runs for ever. While no key is in use it does not even wake.
 pub(crate) async fn run(registry: Arc<Registry>) {
@@ -48,9 +54,15 @@ fn note_use(registry: &Registry, replica: &Replica) {
 }
 
 async fn check_object(registry: &Registry, (key, name, object): (Arc<CustomerKey>, Name, String)) {
-    if registry.context.bucket.get_range(&object, 0..1).await.is_err_and(|it| it.is_key_refused) {
-        wipe(registry, &name, &key);
+    let (host, bucket) = (&registry.context.host, &registry.context.bucket);
+    for _ in 0..MAX_OBJECT_FAILURES {
+        match bucket.get_plainly(&object, 0..1).await {
+            Err(StoreError::KeyRefused(_)) => break,
+            Err(_) if is_store_answering(bucket).await => host.sleep(OBJECT_PAUSE).await,
+            _ => return,
+        }
     }
+    wipe(registry, &name, &key);
 }
 
 fn key_of(replica: &Replica) -> Encryption {

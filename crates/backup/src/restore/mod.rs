@@ -213,6 +213,12 @@ impl Restorer<'_> {
         {
             return Ok(Restored::ChangedSince);
         }
+        if head.contents.is_some_and(|it| it.schema.encryption != image.contents.schema.encryption)
+        {
+            refuse!(
+                "an earlier run restored it under another key. Delete it, and restore it again"
+            );
+        }
         Ok(outcome)
     }
 

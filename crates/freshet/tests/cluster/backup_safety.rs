@@ -180,6 +180,59 @@ async fn a_damaged_catalog_is_named_and_costs_no_namespace_its_backups() {
 }
 
 #[tokio::test]
+async fn the_time_of_a_damaged_catalog_that_was_deleted_gives_no_older_backup() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    create(&cluster, ["cases"]).await;
+    let backup = format!("backup --to {archive}");
+    tool(&cluster, &backup).await.ok();
+    let second = tool(&cluster, &backup).await.ok();
+    let (catalog, _) = files(&folder.0.path().join("catalogs")).pop_last().unwrap();
+    std::fs::write(&catalog, "rubbish").unwrap();
+    tool(&cluster, &backup).await.failed("the backup is saved");
+    std::fs::remove_file(catalog).unwrap();
+    let verify = format!("verify --backup {archive} --at {}", time_of(&second));
+    tool(&cluster, &verify).await.failed("have been removed");
+}
+
+#[tokio::test]
+async fn a_lost_image_hides_no_file_from_keep_or_from_an_erasure() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let (client, archive) = (cluster.client(0), folder.0.path().display());
+    let stored = || files(&folder.0.path().join("data")).into_keys();
+    let lose_images = || {
+        let mut images = stored().filter(|it| it.to_string_lossy().contains("/image-"));
+        images.try_for_each(std::fs::remove_file).unwrap();
+    };
+    let [mut table] = create(&cluster, ["docs.versions"]).await;
+    let backup = format!("backup --to {archive} --keep 0");
+    tool(&cluster, &backup).await.ok();
+    let mut old = stored();
+    lose_images();
+    table.delete_namespace(&client).await;
+    table.upsert(&client, [1], 2).await;
+    tool(&cluster, &backup).await.ok();
+    assert_eq!(old.find(|it| it.exists()), None);
+
+    lose_images();
+    tool(&cluster, &format!("backups erase --in {archive} docs.versions")).await.ok();
+    assert_eq!(stored().next(), None);
+}
+
+#[tokio::test]
+async fn a_name_that_has_only_had_a_refused_request_matches_nothing() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let clash = r#"{"upsert_rows":[{"id":1,"a":1},{"id":2,"a":"x"}]}"#;
+    for (method, body, status) in [("POST", clash, 400), ("DELETE", "", 404)] {
+        let client = cluster.client(0).with_header("idempotency-key", method);
+        let reply = crate::access::send(&client, method, "/v2/namespaces/typo", body).await;
+        assert_eq!(reply.status, status);
+        let backup = format!("backup --to {} typo", folder.0.path().display());
+        tool(&cluster, &backup).await.failed("typo");
+    }
+}
+
+#[tokio::test]
 async fn a_name_or_a_prefix_that_matches_nothing_fails_every_command() {
     let (cluster, folder) = (start(1).await, Folder::new());
     let archive = folder.0.path().display();

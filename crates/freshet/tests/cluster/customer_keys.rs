@@ -327,6 +327,24 @@ async fn a_restore_that_is_resumed_under_another_key_leaves_nothing_under_the_fi
 }
 
 #[tokio::test]
+async fn a_resumed_restore_names_what_an_earlier_run_finished_under_another_key() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    let mut tables = [create(&client, "a", "key-1").await, create(&client, "b", "key-2").await];
+    tool(&cluster, "backup --to s3://freshet/kept").await.ok();
+    for table in &mut tables {
+        table.delete_namespace(&client).await;
+    }
+    revoke(&cluster, &["typo"]).await;
+    let restore = "restore --from s3://freshet/kept --rekey";
+    tool(&cluster, &format!("{restore} key-2=typo")).await.failed("b: NOT RESTORED");
+    let restore = format!("{restore} *=key-3");
+    tool(&cluster, &restore).await.failed("a: NOT RESTORED: an earlier run");
+    tables[0].delete_namespace(&client).await;
+    tool(&cluster, &restore).await.ok();
+}
+
+#[tokio::test]
 async fn a_restore_that_loses_to_a_rival_leaves_nothing_under_its_own_key() {
     let cluster = start(1).await;
     let matter = create(&cluster.client(0), "matter", "key-1").await;
@@ -403,6 +421,25 @@ async fn a_revocation_is_noticed_though_the_canary_is_under_another_version_of_t
     }
     revoke(&cluster, &["key-1"]).await;
     until_true("it is noticed", async || status_of_query(&client, "secret").await == 424).await;
+    revoke(&cluster, &[]).await;
+    until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
+}
+
+#[tokio::test]
+async fn a_disabled_version_of_a_key_is_noticed_though_the_store_answers_with_a_503() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    create(&client, "secret", "key-1").await.until_indexed(&client).await;
+    for path in cluster.objects("canaries/").await.unwrap().keys() {
+        let path = format!("/_control/objects/{path}");
+        cluster.control().send("PUT", &path, "").await.unwrap().ok().unwrap();
+    }
+    let (quirks, revoked_keys) = (vec![Quirk::FailsUnderKeys], vec!["key-1".into()]);
+    cluster.set_faults(&Faults { quirks, revoked_keys, ..Faults::default() }).await.unwrap();
+    let log = || std::fs::read_to_string(cluster.node(0).log()).unwrap();
+    until_true("it is noticed", async || log().contains("key has been revoked")).await;
+    let query = client.send("POST", "/v2/namespaces/secret/query", r#"{"top_k":1}"#).await;
+    assert!(!query.is_ok_and(|reply| reply.status == 200));
     revoke(&cluster, &[]).await;
     until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
 }

@@ -390,6 +390,26 @@ async fn a_large_row_that_is_deleted_is_not_billed() {
 }
 
 #[tokio::test]
+async fn a_key_that_may_not_delete_changes_no_type_by_a_copy() {
+    let tenants = Tenants::start().await;
+    let client =
+        tenants.client(0, &tenants.mint("loader --access write --prefix a- --no-delete").await);
+    let post = async |name: &str, body: Value| {
+        send(&client, "POST", &format!("/v2/namespaces/{name}"), &body.to_string()).await.status
+    };
+    assert_eq!(post("a-source", json!({"upsert_rows": [{"id": 1, "x": "text"}]})).await, 200);
+    let vector = json!({"schema": {"x": {"type": "[2]f32", "ann": true}}, "distance_metric": "cosine_distance"});
+    for (name, schema, status) in [
+        ("a-1", vector, 403),
+        ("a-2", json!({"schema": {"x": "int"}}), 403),
+        ("a-3", json!({"schema": {"x": "string"}}), 200),
+    ] {
+        assert_eq!(post(name, schema).await, 200);
+        assert_eq!(post(name, json!({"copy_from_namespace": "a-source"})).await, status, "{name}");
+    }
+}
+
+#[tokio::test]
 async fn a_key_that_may_not_delete_drops_no_attribute_by_a_copy() {
     const COPY: &str = r#"{"copy_from_namespace":"a-source"}"#;
     let tenants = Tenants::start().await;

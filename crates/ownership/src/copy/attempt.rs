@@ -366,9 +366,11 @@ impl<'a> Attempt<'a> {
             return Ok(());
         };
         let kept = BTreeSet::from_iter(new.names_in_use());
-        match old.snapshot.schema().names_in_use().find(|name| !kept.contains(name)) {
+        let old = old.snapshot.schema();
+        let is_lost = |name: &&str| !kept.contains(name) || changes_type(name, old, new);
+        match old.names_in_use().find(is_lost) {
             Some(name) => Err(Error::Forbidden(format!(
-                "this API key may not drop the destination's attribute `{name}`, which the source lacks"
+                "this API key may not drop the destination's attribute `{name}`, which the source lacks, or has with another type"
             ))),
             None => Ok(()),
         }
@@ -419,4 +421,15 @@ async fn stage(
         }
         staged => staged,
     }
+}
+
+/// Whether `name` has a type in `old`, and another in `new`.
+fn changes_type(name: &str, old: &Schema, new: &Schema) -> bool {
+    let type_in = |schema: &Schema| {
+        let vector = schema.vectors.iter().find(|it| it.name == name && !it.dropped);
+        let attribute =
+            schema.attributes.iter().find(|it| it.name == name && !it.dropped && !it.untyped);
+        (vector.map(|it| it.dimensions), attribute.map(|it| (it.element, it.array)))
+    };
+    type_in(old) != (None, None) && type_in(old) != type_in(new)
 }

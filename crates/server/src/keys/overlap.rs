@@ -86,7 +86,9 @@ impl Prefixes {
                 && tenant != &grant.tenant
                 && (grant.is_or_inherits(tenant) || is_new && grant.overwrites())
         };
-        if (is_new || grant.is_valid()) && holders.iter().any(hands_over) {
+        // An heir that only reads is a guest. As the last holder, it would keep the prefix open to newcomers.
+        let takes_over = if grant.is_valid() { holders[&grant.tenant].writes } else { is_new };
+        if takes_over && holders.iter().any(hands_over) {
             for (_, terms) in
                 holders.iter_mut().filter(|it| it.1.is_present || *it.0 == grant.tenant)
             {
@@ -250,7 +252,9 @@ impl Grant {
         let mut handed_over = self.inherits.clone();
         all.reverse();
         all.retain(|it| {
-            handed_over.extend_from_slice(&it.inherits);
+            if it.may_write() || !it.is_valid() {
+                handed_over.extend_from_slice(&it.inherits);
+            }
             it.is_valid() || !handed_over.contains(&it.name)
         });
         all.reverse();

@@ -388,6 +388,25 @@ fn a_reader_keeps_no_departed_tenants_prefix_open() {
 }
 
 #[test]
+fn a_reader_that_inherits_opens_no_departed_tenants_prefix_to_others() {
+    let key = |name, access, prefix| Grant::new(name, access, prefixes(&[prefix])).unwrap();
+    let (old, new) = (key("old", Access::Write, "a.b."), key("new", Access::Write, "a.b."));
+    for from in ["desk", "old"] {
+        let keys = Keys::new(None, None).unwrap();
+        let reader = key("reader", Access::Read, "a.b.").inheriting(vec![from.into()]);
+        assert!(last_reaches(&keys, &[&old, &key("desk", Access::Read, "a.b.")], "a.b.1"));
+        assert!(last_reaches(&keys, &[&reader], "a.b.1"));
+        assert!(!last_reaches(&keys, &[&reader, &new], "a.b.1"));
+        assert!(!last_reaches(&keys, &[&reader, &key("reader", Access::Write, "a.")], "a.b.1"));
+        assert!(last_reaches(&keys, &[&key("reader", Access::Read, "a.b.")], "a.b.1"));
+        let heir = new.clone().inheriting(vec!["old".into()]);
+        assert!(last_reaches(&keys, &[&reader, &heir], "a.b.1"));
+        let text = revoked(&old.entry_for("old"), "old") + &reader.entry_for("reader");
+        assert!(new.check_apart_from(&text).is_err() && heir.check_apart_from(&text).is_ok());
+    }
+}
+
+#[test]
 fn heirs_keep_an_inherited_inner_prefix_through_rotations_and_handovers() {
     let writer = |name, prefix| Grant::new(name, Access::Write, prefixes(&[prefix])).unwrap();
     let heir = |name, of: &str| writer(name, "a.").inheriting(vec![of.into()]);

@@ -122,7 +122,8 @@ pub struct Storage {
     lies: Mutex<BTreeMap<String, Option<Bytes>>>,
     locked: Mutex<BTreeSet<String>>,
     throttle: Mutex<Throttle>,
-    pub(crate) customer_keys: CustomerKeys,
+    /// Which keys it refuses.
+    pub customer_keys: CustomerKeys,
     /// The first keys of the log slots that a fault has harmed.
     pub(super) spoilt_slots: Mutex<BTreeSet<String>>,
 }

@@ -170,6 +170,39 @@ fn a_backup_that_has_a_write_has_the_settings_that_were_made_before_it() {
 }
 
 #[test]
+fn a_setting_that_is_made_after_a_backup_has_read_the_head_is_not_left_behind_by_a_write() {
+    tell(
+        |plan| (plan.indexers, plan.weather) = (0, Weather::fair(1..=5)),
+        async |client| {
+            create(client).await;
+            sleep(ms(3_000)).await;
+            let (mut operator, listed) =
+                (Operator::new(client), Arc::new(tokio::sync::Notify::new()));
+            let listing = listed.clone();
+            let list_slowly = move |verb, key: &str, _| {
+                let is_of_log = verb == Verb::List && key.contains(NAME);
+                is_of_log.then(|| listing.notify_one());
+                sleep(ms(if is_of_log { 1_000 } else { 0 })).map(Ok).boxed()
+            };
+            operator.cluster = operator.front(&operator.cluster, Box::new(list_slowly));
+            let change = async {
+                // The head is read between the first listing and the second.
+                listed.notified().await;
+                sleep(ms(1_200)).await;
+                client.manage("PATCH", path(NAME, "purge"), json!({"within_seconds": 4000})).await;
+                client.perform(NAME, remove(1)).await;
+            };
+            let (lines, ()) = futures::join!(operator.back_up(), change);
+            operator.restore(client, &lines).await;
+            let rows = client.perform(NAME, READ).await;
+            assert_eq!(client.insist(0, "restored", &READ).await.0, rows);
+            let status = client.manage("GET", path("restored", "purge"), Value::Null).await;
+            assert_eq!(status["within_seconds"], 4000);
+        },
+    );
+}
+
+#[test]
 fn a_backup_finds_one_instant_though_the_settings_never_stop_changing() {
     tell(
         |plan| plan.weather = Weather::fair(100..=200),
@@ -259,6 +292,57 @@ fn a_file_that_the_store_can_never_take_fails_its_namespace_at_once() {
             let taken = freshet_backup::take(cluster, archive, transfers, options).await.unwrap();
             assert!(taken.failures[0].1.to_string().contains("over quota"), "{taken:?}");
             assert!(host.now() - began < ms(10_000), "it took {:?}", host.now() - began);
+        },
+    );
+}
+
+#[test]
+fn old_backups_expire_though_the_store_refuses_a_file() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let mut operator = Operator::new(client);
+            operator.back_up().await;
+            client.perform("other", upsert(client, [1], 0)).await;
+            let refuse = |verb, key: &str, _| {
+                let refuses = verb == Verb::Put && key.starts_with("data/other/");
+                let refusal = refuses.then(|| StoreError::Unacceptable("too large".into()));
+                async { refusal.map_or(Ok(()), Err) }.boxed()
+            };
+            operator.archive.bucket = operator.front(&operator.archive.bucket, Box::new(refuse));
+            let Operator { host, cluster, archive } = &operator;
+            let options = &Options { keep: Some(Duration::ZERO), ..Options::default() };
+            let transfers = &Transfers::new(host.clone(), 4 << 20);
+            let taken = freshet_backup::take(cluster, archive, transfers, options).await.unwrap();
+            assert_eq!((taken.failures.len(), taken.pruned.unwrap().backups), (1, 1));
+        },
+    );
+}
+
+#[test]
+fn a_backup_is_saved_though_a_killed_erasure_has_yet_to_edit_a_damaged_catalog() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let operator = Operator::new(client);
+            operator.back_up().await;
+            let stall = |verb, key: &str, _| {
+                let stalls = verb == Verb::Put && key.starts_with("catalogs/");
+                sleep(if stalls { HOUR } else { Duration::ZERO }).map(Ok).boxed()
+            };
+            let bucket = &operator.archive.bucket;
+            let stalled = Archive {
+                bucket: operator.front(bucket, Box::new(stall)),
+                host: operator.host.clone(),
+            };
+            let selection = Selection { prefix: Some(NAME.into()), ..Selection::default() };
+            let erasure = freshet_backup::erase(&stalled, &selection, false);
+            assert!(tokio::time::timeout(ms(5_000), erasure).await.is_err());
+            let catalog = list_all(bucket, "catalogs/").await.unwrap().remove(0).key;
+            bucket.put(&catalog, "rubbish".into()).await.unwrap();
+            assert_eq!(operator.back_up().await.len(), 1);
         },
     );
 }

@@ -9,7 +9,7 @@ use freshet_format::envelope;
 use freshet_governor::Governor;
 use freshet_model::{Error, Name};
 use freshet_storage::head::SavedHead;
-use freshet_storage::log::seal;
+use freshet_storage::log::{Replay, seal};
 use freshet_storage::position::Epoch;
 use freshet_storage::unloaded_log::read_unloaded_receipts;
 
@@ -205,6 +205,31 @@ fn the_receipts_of_an_unloaded_log_are_whole_though_an_entry_has_only_its_spare_
         let head = SavedHead::read(bucket, name).await.unwrap().unwrap().head;
         let read = read_unloaded_receipts((host, memory), bucket, name, &head).await.unwrap();
         assert!(read.unread_entry.is_none());
+    });
+}
+
+#[test]
+fn a_key_that_is_refused_only_as_an_entry_is_repaired_is_not_taken_for_damage() {
+    tell(without_indexers, async |client| {
+        let (world, name) = (&client.fleet.world, &Name::new("secret").unwrap());
+        let encryption = serde_json::json!({"mode": "customer-managed", "key_name": "key"});
+        for id in [1, 2] {
+            let write = serde_json::json!({"upsert_rows": [{"id": id}], "encryption": encryption});
+            client.manage("POST", "/v2/namespaces/secret".into(), write).await;
+        }
+        let owner = client.fleet.holders("secret")[0];
+        client.fleet.kill(owner);
+        world.storage.spoil(&world::mirror_of(&SLOT.replace(NAME, "secret")).unwrap(), None);
+        let host = &client.fleet.computer((owner + 1) % 3).unwrap().host();
+        let bucket = &world.bucket((owner + 1) % 3, host);
+        let head = SavedHead::read(bucket, name).await.unwrap().unwrap().head;
+        let next = head.revised(1).claimed_by(head.owner.unwrap());
+        let replay = Replay::read(host, bucket, name, next.position, &next).await.unwrap();
+        world.storage.customer_keys.set_revoked("key", true);
+        let log = replay.seal_all(host, bucket, name).await.unwrap();
+        let errors = Vec::from_iter(log.into_iter().filter_map(Result::err));
+        assert!(matches!(errors[..], [Error::KeyRefused(_)]), "{errors:?}");
+        world.storage.customer_keys.set_revoked("key", false);
     });
 }
 
