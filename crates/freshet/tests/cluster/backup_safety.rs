@@ -48,6 +48,17 @@ async fn the_schedule_of_a_lost_cluster_removes_nothing_until_the_new_one_is_res
 }
 
 #[tokio::test]
+async fn a_backup_of_no_namespaces_is_sound_but_restores_nothing() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    let ran = tool(&cluster, &format!("verify --backup {archive}")).await.ok();
+    assert!(ran.stdout.contains("holds no namespaces"), "{ran:?}");
+    tool(&cluster, &format!("verify --backup {archive} typo")).await.failed("does not hold");
+    tool(&cluster, &format!("restore --from {archive}")).await.failed("holds no");
+}
+
+#[tokio::test]
 async fn a_restore_drill_gives_its_cluster_no_say_over_the_backups() {
     let ((lost, standby), folder) = (tokio::join!(start(1), start(1)), Folder::new());
     let (client, archive) = (standby.client(0), folder.0.path().display());
@@ -166,6 +177,59 @@ async fn a_damaged_catalog_is_named_and_costs_no_namespace_its_backups() {
     assert!(tool(&cluster, &partial).await.ok().stdout.contains("Removed 2"));
     tool(&cluster, &format!("restore --from {archive} other --as back")).await.ok();
     Table { name: "back".into(), ..other }.check(&cluster.client(0)).await;
+}
+
+#[tokio::test]
+async fn the_time_of_a_damaged_catalog_that_was_deleted_gives_no_older_backup() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    create(&cluster, ["cases"]).await;
+    let backup = format!("backup --to {archive}");
+    tool(&cluster, &backup).await.ok();
+    let second = tool(&cluster, &backup).await.ok();
+    let (catalog, _) = files(&folder.0.path().join("catalogs")).pop_last().unwrap();
+    std::fs::write(&catalog, "rubbish").unwrap();
+    tool(&cluster, &backup).await.failed("the backup is saved");
+    std::fs::remove_file(catalog).unwrap();
+    let verify = format!("verify --backup {archive} --at {}", time_of(&second));
+    tool(&cluster, &verify).await.failed("have been removed");
+}
+
+#[tokio::test]
+async fn a_lost_image_hides_no_file_from_keep_or_from_an_erasure() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let (client, archive) = (cluster.client(0), folder.0.path().display());
+    let stored = || files(&folder.0.path().join("data")).into_keys();
+    let lose_images = || {
+        let mut images = stored().filter(|it| it.to_string_lossy().contains("/image-"));
+        images.try_for_each(std::fs::remove_file).unwrap();
+    };
+    let [mut table] = create(&cluster, ["docs.versions"]).await;
+    let backup = format!("backup --to {archive} --keep 0");
+    tool(&cluster, &backup).await.ok();
+    let mut old = stored();
+    lose_images();
+    table.delete_namespace(&client).await;
+    table.upsert(&client, [1], 2).await;
+    tool(&cluster, &backup).await.ok();
+    assert_eq!(old.find(|it| it.exists()), None);
+
+    lose_images();
+    tool(&cluster, &format!("backups erase --in {archive} docs.versions")).await.ok();
+    assert_eq!(stored().next(), None);
+}
+
+#[tokio::test]
+async fn a_name_that_has_only_had_a_refused_request_matches_nothing() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let clash = r#"{"upsert_rows":[{"id":1,"a":1},{"id":2,"a":"x"}]}"#;
+    for (method, body, status) in [("POST", clash, 400), ("DELETE", "", 404)] {
+        let client = cluster.client(0).with_header("idempotency-key", method);
+        let reply = crate::access::send(&client, method, "/v2/namespaces/typo", body).await;
+        assert_eq!(reply.status, status);
+        let backup = format!("backup --to {} typo", folder.0.path().display());
+        tool(&cluster, &backup).await.failed("typo");
+    }
 }
 
 #[tokio::test]
