@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester who checked records against the promises
-- **Test:** `a_copy_that_its_destination_has_refused_leaves_no_deleted_source_for_the_next` in `testing/simulation/tests/scenarios/copy_sources.rs`
+- **Test:** `a_copy_that_its_destination_has_refused_leaves_no_deleted_source_for_the_next`, `two_different_copies_that_are_both_refused_leave_no_deleted_source_for_the_next` in `testing/simulation/tests/scenarios/copy_sources.rs`
 
 ## How it showed
 
@@ -25,3 +25,6 @@ A tester found that the destination kept the refused copy's snapshot for the nex
 
 Another found that a quota's 403 and a 424 passed it by (copy_refused_otherwise_revives_source). They now go the same way.
 A third found that the destination knew of another request only once that had its snapshot. It is now noted before the source is asked.
+
+Once two different requests had both been refused, neither ended the record, and the bug was back. So a copy with no key now has a checksum of its request in its id, under `format-7`.
+Each request has a record of its own, which its refusal always ends, and the destination notes no other.

@@ -3,8 +3,8 @@
 - **Status:** partly fixed
 - **Harm:** lost data
 - **Found by:** an independent tester of tenants
-- **Test:** `the_twin_of_an_attempt_that_got_a_424_undoes_nothing_but_its_call_can_be_made_again` in `testing/simulation/tests/scenarios/repeats.rs`
-- **Left:** Such a twin is still applied if it has no lower count, and the proxy that held it adds no header. So is any twin once the receipt has expired. That takes five minutes, or less if the head was old when the key was revoked. `the_twin_of_an_attempt_that_got_a_424_is_refused_behind_a_proxy_that_leaves_no_sign` is expected to fail.
+- **Test:** `the_twin_of_an_attempt_that_got_a_424_undoes_nothing_but_its_call_can_be_made_again` in `testing/simulation/tests/scenarios/repeats.rs`; `a_twin_with_a_key_or_a_count_is_refused_after_the_receipt_of_its_424_has_expired`, `the_receipt_of_a_424_lasts_its_window_though_the_head_was_far_behind_the_log` in `testing/simulation/tests/scenarios/revoked_twins.rs`
+- **Left:** Such a twin is still applied if it has no lower count, and the proxy that held it adds no header. After five minutes, so is one that has neither a key nor a count above 0, as after any other answer. `the_twin_of_an_attempt_that_got_a_424_is_refused_behind_a_proxy_that_leaves_no_sign` is expected to fail.
 
 ## How it showed
 
@@ -18,11 +18,19 @@ A 424 ends a call, but left no receipt.
 
 It leaves one, outside the customer's key. That keeps no answer, so the call can be made again once the key is back. It stops lower counts, and if the attempt [showed a proxy](refused_twin_is_applied.md#fix), any repeat once the namespace has changed (equal_count_twin_of_424).
 
+At first that receipt never reached a digest. Nor did [that of any resend which changed nothing](idle_resend_is_forgotten.md). Both now leave a trace which says that nothing was done.
+An attempt that finds only that trace may change nothing. A trace has no count, so a fresh receipt of the same kind overrules it, and a client that repeats its call all through a revocation is served.
+So a call with two late twins is not safe, if the earlier of them gets a 424 of its own and the other follows within five minutes.
+
+The receipt could also expire at once. Its owner could not read the log, and so dated it by the head's age, which may be far behind. The next owner that reads the log now moves the head's receipts on by the difference.
+That also covers the lifting of a hold, and a refused deletion.
+
 An attempt that is turned away with a 401, a 429 or a 5xx still decides nothing. An earlier attempt that got no answer then stays in doubt, as if it had never been resent.
 
 ## Cost
 
-A change's 424 waits for two writes to the bucket. Behind a proxy, a queue of writes that is sent again within five minutes needs new keys.
+A change's 424 waits for two writes to the bucket. Behind a proxy, a queue of writes that is sent again within a day needs new keys. So does a resend that is made again over five minutes after its 424.
+A head has one more field under `format-7`, and older receipts may last up to five minutes longer after a revocation.
 
 ## What failed
 

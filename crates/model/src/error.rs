@@ -68,7 +68,7 @@ pub enum Error {
          `X-Stainless-Retry-Count: 0`"
     )]
     Ambiguous,
-    /// The request has neither a key nor a retry count, and repeats one that was answered a moment ago.
+    /// The request repeats one that was answered, and no retry count shows that it is a new call.
     #[error(
         "this attempt changed nothing: the same request was answered recently, and a late duplicate of it \
          would undo what has happened since. To make the change again, send it with a new \

@@ -39,6 +39,7 @@ fn head() -> Head {
         last_issued: AGE,
         has_resends: true,
         holds_no_ids: false,
+        skipped: Duration::ZERO,
     }];
     // Earlier builds recorded no claims.
     let head = Head { claims: Head::unwritten().claims, ..head };

@@ -390,8 +390,8 @@ impl Owner {
 
     /// Identifies a copy into this namespace. `None` if that has documents or is read-only, so that it
     /// will be refused.
-    pub async fn copy_id(&self, identity: Identity) -> Option<CopyId> {
-        let id = self.any_copy_id(identity).await;
+    pub async fn copy_id(&self, request: &CopyRequest, identity: Identity) -> Option<CopyId> {
+        let id = self.any_copy_id(request, identity).await;
         let if_empty = |state: &State| {
             state.properties.check_writable().ok()?;
             let live = state.documents.existing().ok()?;
@@ -402,10 +402,13 @@ impl Owner {
     }
 
     /// The same, though it be refused.
-    pub async fn any_copy_id(&self, identity: Identity) -> CopyId {
+    pub async fn any_copy_id(&self, request: &CopyRequest, identity: Identity) -> CopyId {
         let Tenure { context, name, head, .. } = &*self.tenure;
         let generation = renewals::copy_generation(context, &head.lock().await.head);
-        CopyId { destination: name.clone(), generation, key: identity.stored_key() }
+        let key = identity.stored_key();
+        let goes_by_request = key.is_none() && renewals::counts_copies(context);
+        let request = goes_by_request.then(|| CopyId::checksum(request));
+        CopyId { destination: name.clone(), generation, key, request }
     }
 
     /// Stops keeping anything for a copy of this namespace.

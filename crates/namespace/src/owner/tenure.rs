@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_bucket::Swapped;
-use freshet_cluster::{FORMAT_6, Incarnation};
+use freshet_cluster::{FORMAT_6, FORMAT_7, Incarnation};
 use freshet_host::{Instant, Share};
 use freshet_model::{Encryption, Error, Name};
 use freshet_storage::age::{Age, AgeClock};
@@ -111,6 +111,9 @@ impl Tenure {
         saved.head.convert_spares();
         let issued = state.tail_receipts().map(|receipt| receipt.issued);
         let age = issued.fold(saved.head.age, Ord::max);
+        if context.cluster.view().roster.is_on(FORMAT_7) {
+            saved.head.skip_to_age(age);
+        }
         let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
         let mirrored_end = Some(end)
             .filter(|it| state.documents.existing().is_ok() && saved.head.mirrors(it.epoch));

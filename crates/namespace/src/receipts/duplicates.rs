@@ -48,7 +48,7 @@ pub(crate) enum Verdict {
     /// is missing, so it must change nothing.
     /// If its client is still there, it can send the next count.
     MayBeLate,
-    /// It has neither a key nor a count, and may be a duplicate, so it must change nothing.
+    /// It may be a duplicate, and no count can show otherwise, so it must change nothing.
     Repeated,
 }
 
@@ -92,10 +92,26 @@ pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
     table.check_room(identity).map(|()| verdict)
 }
 
-/// Whether a receipt shows that the same request was applied. That says more than a digest can.
-pub(crate) fn has_receipt(table: &ReceiptTable, identity: Identity, now: Age) -> bool {
-    let Identity::Numbered { request, .. } = identity else { return false };
-    table.numbered(request, now).any(|(_, effect)| effect.is_some())
+/// For an attempt that the receipts let through, though a digest knows of an `earlier` one.
+/// A receipt of the same kind says more than a digest can.
+pub(crate) fn judge_by_digest(
+    table: &ReceiptTable,
+    identity: Identity,
+    earlier: Effect,
+    now: Age,
+) -> Verdict {
+    let was_applied = earlier != Effect::NOTHING;
+    let has_receipt = match identity {
+        Identity::Numbered { request, .. } => table
+            .numbered(request, now)
+            .any(|(count, effect)| effect.is_some() || !was_applied && count > 1),
+        _ => !was_applied && unserved::has_receipt(table, identity, now),
+    };
+    match (has_receipt, was_applied) {
+        (true, _) => Verdict::Apply,
+        (false, true) => Verdict::Ambiguous(earlier),
+        (false, false) => Verdict::Repeated,
+    }
 }
 
 fn judge_in_gap(identity: Identity) -> Verdict {

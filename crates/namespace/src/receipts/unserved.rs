@@ -3,12 +3,13 @@
 //! That ends its call, so none of the call's other attempts may undo what happens once the key is back. But it decides
 //! nothing, and its client may send the same again, even under the same idempotency key. So an attempt with a count stops
 //! only lower counts. But a proxy may hold a twin that looks just the same, so one that shows a proxy stops every
-//! repeat once the namespace has changed.
+//! repeat once the namespace has changed. A digest keeps neither counts nor ages, so once only that is left, the call
+//! needs a new key.
 
 use freshet_model::Error;
 use freshet_storage::age::Age;
 use freshet_storage::receipts::encrypted_answers::alias;
-use freshet_storage::receipts::{Kind, Receipt, RequestHash};
+use freshet_storage::receipts::{Effect, Kind, Receipt, RequestHash};
 
 use super::identity::{Identity, KeyOrigin, Reach};
 use super::presence::Presence;
@@ -43,12 +44,20 @@ pub(crate) fn issue(identity: Identity, presence: Option<Presence>, now: Age) ->
         | Identity::Keyed { origin: KeyOrigin::Deferral { .. }, .. } => place(identity)?,
         _ => return None,
     };
-    Some(Receipt { issued: now, kind: Kind::Numbered { request, retry_count, effect: None } })
+    // Even a first attempt is looked up by its key, so a digest must keep this whatever its count.
+    let has_own_key = matches!(identity, Identity::Keyed { origin: KeyOrigin::Client, .. });
+    let effect = has_own_key.then_some(Effect::NOTHING);
+    Some(Receipt { issued: now, kind: Kind::Numbered { request, retry_count, effect } })
 }
 
 /// Whether a receipt could be that of a change, for all that a new owner can tell.
 pub(crate) fn may_be_change(receipt: &Receipt) -> bool {
-    !matches!(receipt.kind, Kind::Numbered { retry_count: NO_COUNT, effect: None, .. })
+    !matches!(receipt.kind, Kind::Numbered { retry_count: NO_COUNT, .. })
+}
+
+/// Whether an attempt with this key has got a 424 within the window.
+pub(crate) fn has_receipt(table: &ReceiptTable, identity: Identity, now: Age) -> bool {
+    place(identity).is_some_and(|(hash, _)| table.numbered(hash, now).next().is_some())
 }
 
 fn has_changed(table: &ReceiptTable, hash: RequestHash, now: Age) -> bool {

@@ -107,7 +107,7 @@ impl<'a> Attempt<'a> {
             let (host, turn) = (&self.registry.context.host, self.owned.incoming_copy.take_turn());
             let turn =
                 host.until(self.call.deadline + STAGING_OVERRUN, turn).await.map_err(is_running)?;
-            let id = self.owned.owner.copy_id(identity).await;
+            let id = self.owned.owner.copy_id(self.request, identity).await;
             *is_old = turn.life.as_ref().is_none_or(|(_, begun)| Some(begun) != id.as_ref());
         }
         Ok(())
@@ -180,9 +180,6 @@ impl<'a> Attempt<'a> {
         }
         if let Some(outcome) = owner.earlier_outcome(&self.renewed_call(), self.identity).await? {
             return Ok(Staging::Repeat(outcome));
-        }
-        if self.identity.stored_key().is_none() {
-            turn.note_keyless(self.request);
         }
         self.or_call_off(&mut turn, self.refusal.clone().map_or(Ok(()), Err)).await?;
         let new = match self.choose_snapshot(&turn).await {
@@ -262,7 +259,7 @@ impl<'a> Attempt<'a> {
     async fn ask_source(&self, life: Option<&(LifeId, CopyId)>) -> Result<HeldSnapshot, Error> {
         let (registry, source) = (self.registry.clone(), self.request.source.clone());
         let host = &self.registry.context.host;
-        let id = self.owned.owner.copy_id(self.identity).await;
+        let id = self.owned.owner.copy_id(self.request, self.identity).await;
         let asker = Asker {
             copy: id.clone(),
             takes_fallback: !self.begins_call(),
@@ -270,8 +267,7 @@ impl<'a> Attempt<'a> {
             as_of: self.request.as_of,
             life: life.filter(|(_, copy)| Some(copy) == id.as_ref()).map(|(life, _)| *life),
         };
-        let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &source, asker)).await;
-        let (describer, described) = asked.map_err(|_| unavailable("the source is not open"))??;
+        let (describer, described) = ask_owner(self.registry, &source, asker).await?;
         let parts = if let Source::Present(it) = &described { it.parts() } else { Vec::new() };
         let copy = id.clone();
         let renewals = async move { renew(&registry, &source, describer, parts, id).await };
@@ -314,11 +310,8 @@ impl<'a> Attempt<'a> {
             && self.request.kind != CopyKind::Undelete
             && self.registry.context.cluster.view().roster.is_on(FORMAT_7)
         {
-            if !progress.has_displaced {
-                let copy = self.owned.owner.any_copy_id(self.identity).await;
-                call_off(self.registry, &self.request.source, copy).await?;
-                progress.keyless = None;
-            }
+            let copy = self.owned.owner.any_copy_id(self.request, self.identity).await;
+            call_off(self.registry, &self.request.source, copy).await?;
             if progress.taken_for == Some(self.signature()) {
                 *progress = Progress::default();
             }

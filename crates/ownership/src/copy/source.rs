@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use freshet_cluster::Incarnation;
 use freshet_format::ObjectId;
+use freshet_host::Instant;
 use freshet_model::{Error, Name};
 use freshet_namespace::{Asker, Failure, MAX_READER_SILENCE, Source, no_longer_owner};
 use freshet_storage::errors::{not_found, unavailable};
@@ -17,6 +18,7 @@ use freshet_storage::retention::loan::Loan;
 use crate::peer::{self, Message, Reply};
 use crate::registry::Registry;
 use crate::registry::intent::Intent;
+use crate::registry::owned::Owned;
 
 /// How long the source's owner may take to open it.
 pub(super) const DESCRIBE_LIMIT: Duration = Duration::from_secs(10);
@@ -34,17 +36,17 @@ pub(crate) async fn describe(
     asker: Asker,
 ) -> Reply {
     let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
-    let described = async {
-        // The destination, or the node that its client asked, may trust no clock.
-        registry.prove_without_lease(name, deadline).await?;
-        let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
-        owned.for_request().describe(asker, deadline).await
-    };
-    match described.await {
-        Ok(Source::Present(description)) => Reply::Described(description),
-        Ok(Source::Past(rewind)) => Reply::DescribedPast(rewind),
-        Err(failure) => reply_with(failure),
+    // The destination, or the node that its client asked, may trust no clock.
+    if let Err(error) = registry.prove_without_lease(name, deadline).await {
+        return reply_with(error.into());
     }
+    let describe = async move |owned: Arc<Owned>| {
+        Ok(match owned.for_request().describe(asker, deadline).await? {
+            Source::Present(description) => Reply::Described(description),
+            Source::Past(rewind) => Reply::DescribedPast(rewind),
+        })
+    };
+    answer(registry, name, may_claim, deadline, describe).await
 }
 
 /// Answers [`Message::Lend`].
@@ -56,12 +58,11 @@ pub(crate) async fn lend(
     loan: Loan,
 ) -> Reply {
     let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
-    let lent = async {
-        let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
+    let lend = async move |owned: Arc<Owned>| {
         let is_lent = owned.for_request().lend(segments, loan).await?;
         Ok(if is_lent { Reply::Done } else { Reply::NotFound })
     };
-    lent.await.unwrap_or_else(reply_with)
+    answer(registry, name, may_claim, deadline, lend).await
 }
 
 /// Answers [`Message::ForgetCopy`].
@@ -72,12 +73,40 @@ pub(crate) async fn forget(
     copy: CopyId,
 ) -> Reply {
     let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
-    let forgotten = async {
-        let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
+    let forget = async move |owned: Arc<Owned>| {
         owned.for_request().forget_copy(copy).await?;
         Ok(Reply::Done)
     };
-    forgotten.await.unwrap_or_else(reply_with)
+    answer(registry, name, may_claim, deadline, forget).await
+}
+
+/// Opens the source, and gives the `reply` of its owner, or what kept that from replying.
+async fn answer<F: Future<Output = Result<Reply, Failure>>>(
+    registry: &Arc<Registry>,
+    name: &Name,
+    may_claim: bool,
+    deadline: Instant,
+    reply: impl FnOnce(Arc<Owned>) -> F,
+) -> Reply {
+    match registry.open(name, Intent::existing(may_claim), deadline).await {
+        Ok(owned) => reply(owned).await.unwrap_or_else(reply_with),
+        Err(failure) => reply_with(failure),
+    }
+}
+
+/// Sends the `message` to the source's owner, or answers it `here`. Gives that owner, and any reply but a passing failure.
+async fn ask<F: Future<Output = Reply>>(
+    registry: &Registry,
+    source: &Name,
+    message: impl Fn(bool) -> Message,
+    here: impl Fn(bool) -> F,
+) -> Result<(Incarnation, Reply), Error> {
+    let asked = peer::ask_owner(&registry.context, source, None, message, here);
+    let asked = registry.context.host.timeout(DESCRIBE_LIMIT, asked).await;
+    match asked.map_err(|_| unavailable("the source is not open"))?? {
+        (_, Reply::Failed(reason)) => Err(unavailable(reason)),
+        answered => Ok(answered),
+    }
 }
 
 /// Has the source's owner end its record of a `copy`.
@@ -89,12 +118,7 @@ pub(super) async fn call_off(
     let message =
         |may_claim| Message::ForgetCopy { name: source.clone(), may_claim, copy: copy.clone() };
     let here = |may_claim| forget(registry, source, may_claim, copy.clone());
-    let asked = peer::ask_owner(&registry.context, source, None, message, here);
-    let asked = registry.context.host.timeout(DESCRIBE_LIMIT, asked).await;
-    match asked.map_err(|_| unavailable("the source is not open"))??.1 {
-        Reply::Failed(reason) => Err(unavailable(reason)),
-        _ => Ok(()),
-    }
+    ask(registry, source, message, here).await.map(drop)
 }
 
 fn reply_with(failure: Failure) -> Reply {
@@ -149,14 +173,13 @@ pub(super) async fn ask_owner(
     let message =
         |may_claim| Message::Describe { name: source.clone(), may_claim, asker: asker.clone() };
     let here = |may_claim| describe(registry, source, may_claim, asker.clone());
-    match peer::ask_owner(&registry.context, source, None, message, here).await? {
+    match ask(registry, source, message, here).await? {
         (owner, Reply::Described(description)) => Ok((owner, Source::Present(description))),
         (owner, Reply::DescribedPast(rewind)) => Ok((owner, Source::Past(rewind))),
         (_, Reply::Refused(reason)) => Err(Error::Invalid(reason)),
         (_, Reply::NotFound) => Err(not_found(source)),
         (_, Reply::Damaged(reason)) => Err(Error::Damaged(reason)),
         (_, Reply::KeyRefused(reason)) => Err(Error::KeyRefused(reason)),
-        (_, Reply::Failed(reason)) => Err(unavailable(reason)),
         _ => Err(no_longer_owner()),
     }
 }
@@ -173,13 +196,10 @@ pub(super) async fn borrow(
         Message::Lend { name, may_claim, segments, loan }
     };
     let here = |may_claim| lend(registry, source, may_claim, segments.clone(), loan.clone());
-    let asked = peer::ask_owner(&registry.context, source, None, message, here);
-    let asked = registry.context.host.timeout(DESCRIBE_LIMIT, asked).await;
-    match asked.map_err(|_| unavailable("the source is not open"))??.1 {
+    match ask(registry, source, message, here).await?.1 {
         Reply::Done => Ok(true),
         Reply::NotFound => Ok(false),
         Reply::Damaged(reason) => Err(Error::Damaged(reason)),
-        Reply::Failed(reason) => Err(unavailable(reason)),
         _ => Err(no_longer_owner()),
     }
 }

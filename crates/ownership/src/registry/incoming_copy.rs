@@ -31,10 +31,6 @@ pub(crate) struct Progress {
     pub staged: StagedCopy,
     /// The request that its snapshot was taken for, with its idempotency key if it has one.
     pub taken_for: Option<(CopyRequest, Option<RequestHash>)>,
-    /// The last request with no key that had a turn.
-    pub keyless: Option<CopyRequest>,
-    /// Whether another came before it, which the source knows by the same id, and which may yet be resent.
-    pub has_displaced: bool,
     /// The life of the source that the snapshot is of, and the copy that is held to it. A swap gives later
     /// copies other ids, even if its request is not there to clear this.
     pub life: Option<(LifeId, CopyId)>,
@@ -61,11 +57,6 @@ pub(crate) struct HeldSnapshot {
 }
 
 impl Progress {
-    pub fn note_keyless(&mut self, request: &CopyRequest) {
-        let last = self.keyless.replace(request.clone());
-        self.has_displaced |= last.is_some_and(|it| it.source == request.source && it != *request);
-    }
-
     /// Whether it has a whole snapshot, or can still get one without the source's owner.
     pub fn has_snapshot(&self) -> bool {
         self.staged.is_complete() || self.unstaged.is_some()

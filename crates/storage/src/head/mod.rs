@@ -18,6 +18,8 @@ pub mod restore_points;
 pub mod restores;
 mod spares;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Tag};
 use freshet_cluster::{Incarnation, PulseMark};
@@ -223,6 +225,9 @@ pub struct ReceiptsInfo {
     /// asked for waits until the object has gone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub holds_no_ids: bool,
+    /// To be added to the ages that the object holds. `last_issued` includes it. See [`Head::skip_to_age`].
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub skipped: Duration,
 }
 
 /// A head as the bucket held it at some moment.
@@ -553,6 +558,18 @@ impl Head {
     /// Whether `object` is among the head's objects of receipts.
     pub fn names_receipts(&self, object: ObjectId) -> bool {
         self.receipts.iter().any(|info| info.object == object)
+    }
+
+    /// Moves on to the `age` of its log, if it was saved by an owner that could not read that. Such an owner's
+    /// clock lags, so its receipts move on too, or they could expire at once.
+    pub fn skip_to_age(&mut self, age: Age) {
+        if self.unloaded.is_none() || age <= self.age {
+            return;
+        }
+        let lag = age.0.saturating_sub(std::mem::replace(&mut self.age, age).0);
+        for info in &mut self.receipts {
+            (info.last_issued, info.skipped) = (info.last_issued + lag, info.skipped + lag);
+        }
     }
 
     /// The objects of receipts for which no digest is known to stand.

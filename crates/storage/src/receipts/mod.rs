@@ -10,6 +10,8 @@ pub mod encrypted_answers;
 mod receipt;
 mod stored;
 
+use std::time::Duration;
+
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
@@ -48,7 +50,13 @@ pub async fn put_receipts(
     let holds_no_ids = !receipts.iter().any(Receipt::may_hold_ids);
     let body = envelope::encode(&ReceiptFile { receipts, object: Some(id) });
     bucket.put(&Part::Receipts(id).key(name), body).await.map_err(unreachable)?;
-    Ok(ReceiptsInfo { object: id, last_issued, has_resends: true, holds_no_ids })
+    Ok(ReceiptsInfo {
+        object: id,
+        last_issued,
+        has_resends: true,
+        holds_no_ids,
+        skipped: Duration::ZERO,
+    })
 }
 
 /// Reads an object of receipts that a head names.
@@ -76,10 +84,13 @@ pub async fn read_small_receipts(
 fn decode(
     key: &str,
     body: &[u8],
-    &ReceiptsInfo { object: id, last_issued, .. }: &ReceiptsInfo,
+    &ReceiptsInfo { object: id, last_issued, skipped, .. }: &ReceiptsInfo,
 ) -> Result<Vec<Receipt>, Error> {
-    let ReceiptFile { receipts, object } =
+    let ReceiptFile { mut receipts, object } =
         envelope::decode(body).map_err(|error| unreadable(key, error))?;
+    for receipt in &mut receipts {
+        receipt.issued = receipt.issued + skipped;
+    }
     // An earlier build's object has no id. But the head has the age of its last receipt, to the nanosecond.
     let is_as_old = || receipts.iter().map(|it| it.issued).max().unwrap_or_default() == last_issued;
     if !object.map_or_else(is_as_old, |object| object == id) {

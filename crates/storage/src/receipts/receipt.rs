@@ -89,17 +89,24 @@ impl Effect {
     /// Stands for an effect that was not recorded, or for several that differ.
     pub const UNKNOWN: Self = Self(0);
 
-    /// Never [`Self::UNKNOWN`].
+    /// Stands for an attempt that ended its call with no change, while an earlier one may be on its way.
+    pub const NOTHING: Self = Self(u32::MAX);
+
+    /// Never [`Self::UNKNOWN`] or [`Self::NOTHING`].
     pub fn of(outcome: &WriteOutcome) -> Self {
         let WriteOutcome { upserted, patched, deleted, rows_remaining, .. } = outcome;
         let mut bytes = Vec::new();
         encoding::write(&(upserted, patched, deleted, rows_remaining), &[], &mut bytes);
-        Self(crc32fast::hash(&bytes).max(1))
+        Self(crc32fast::hash(&bytes).clamp(Self::UNKNOWN.0 + 1, Self::NOTHING.0 - 1))
     }
 
     /// Stands for either of the two.
     pub fn or(self, other: Self) -> Self {
-        if self == other { self } else { Self::UNKNOWN }
+        match (self, other) {
+            (Self::NOTHING, effect) | (effect, Self::NOTHING) => effect,
+            _ if self == other => self,
+            _ => Self::UNKNOWN,
+        }
     }
 }
 
@@ -177,10 +184,14 @@ impl Receipt {
         matches!(self.kind, Kind::Numbered { .. })
     }
 
-    /// The hash that a resend would be found by, and what was done. `None` if a resend could not repeat that.
+    /// The hash that a resend would be found by, and what was done. `None` if it could stop no resend.
     pub fn change(&self) -> Option<(RequestHash, Effect)> {
         match self.kind {
             Kind::Keyed { key, .. } => Some((key, Effect::UNKNOWN)),
+            // It has overtaken a resend. A first attempt with no key is never looked up.
+            Kind::Numbered { request, retry_count: 2.., effect: None } => {
+                Some((request, Effect::NOTHING))
+            }
             Kind::Numbered { request, effect, .. } => Some((request, effect?)),
             Kind::Gap(_) => None,
         }

@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use freshet_model::Name;
+use freshet_format::encoding;
+use freshet_model::{CopyKind, CopyRequest, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
@@ -26,6 +27,22 @@ pub struct CopyId {
     pub generation: Generation,
     /// A hash that stands for its idempotency key.
     pub key: Option<u128>,
+    /// If it has no key, the [checksum](Self::checksum) of its request. That needs `format-7`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request: Option<u32>,
+}
+
+impl CopyId {
+    /// Tells apart the requests between two names. What the API key may do can change between attempts.
+    pub fn checksum(request: &CopyRequest) -> u32 {
+        let CopyRequest { source: _, may_drop: _, kind, shards, encryption, as_of, read_only } =
+            request;
+        let (is_branch, key) = (*kind == CopyKind::Branch, encryption.clone().flatten());
+        let asked = (is_branch, shards, encryption.is_some(), key, as_of, read_only);
+        let mut bytes = Vec::new();
+        encoding::write(&asked, &[], &mut bytes);
+        crc32fast::hash(&bytes)
+    }
 }
 
 /// The copies that are not known to have ended.

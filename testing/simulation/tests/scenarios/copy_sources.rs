@@ -525,3 +525,22 @@ fn a_copy_that_ends_with_a_424_leaves_no_deleted_source_for_the_next() {
         assert_eq!(post(&name, serde_json::json!({"branch_from_namespace": NAME})).await, 404);
     });
 }
+
+#[test]
+fn two_different_copies_that_are_both_refused_leave_no_deleted_source_for_the_next() {
+    tell(adjust, async |client| {
+        let (copy, stall) = Stalled::begin(client, None).await;
+        let post = |body| {
+            client.status_of(copy.node, "POST", format!("/v2/namespaces/{}", copy.name), body)
+        };
+        drop(stall);
+        client.insist(KEY + 1, &copy.name, &upsert(client, [1], 0)).await;
+        assert_eq!(post(serde_json::json!({"branch_from_namespace": NAME})).await, 400);
+        assert_eq!(copy.attempt(None, CALM_PATIENCE).await, Attempt::Answered(Answer::Occupied));
+        client.insist(KEY + 2, &copy.name, &remove(1)).await;
+        client.perform(NAME, Operation::Delete).await;
+        // It asks for what the first did, in other bytes.
+        let next = serde_json::json!({"copy_from_namespace": {"source_namespace": NAME}});
+        assert_eq!(post(next).await, 404);
+    });
+}

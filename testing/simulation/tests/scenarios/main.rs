@@ -49,6 +49,7 @@ mod receipts;
 mod regressions;
 mod repeats;
 mod resends;
+mod revoked_twins;
 mod roll_calls;
 mod same_bytes;
 mod spreading;

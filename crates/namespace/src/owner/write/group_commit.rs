@@ -29,7 +29,9 @@ use crate::owner::saved_receipts::{Salvage, load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
 use crate::put_budget::{Hold, Pace};
 use crate::receipts::descriptions;
-use crate::receipts::duplicates::{Answer, Verdict, check_writes, filed_as, has_receipt, judge};
+use crate::receipts::duplicates::{
+    Answer, Verdict, check_writes, filed_as, judge, judge_by_digest,
+};
 use crate::receipts::identity::Identity;
 use crate::receipts::presence::Presence;
 use crate::receipts::table::{self as receipt_table, SPANS_PER_WINDOW};
@@ -231,14 +233,17 @@ impl GroupCommit {
         if !matches!(verdict, Verdict::Repeat(_)) {
             self.check_receipt_memory()?;
         }
-        match verdict {
-            Verdict::Apply
-                if !has_receipt(&self.sequencer.receipts, identity, self.tenure.age()) =>
-            {
-                Ok(earlier.clone()?.map_or(verdict, Verdict::Ambiguous))
-            }
-            verdict => Ok(verdict),
+        if verdict == Verdict::Apply
+            && let Some(earlier) = earlier.clone()?
+        {
+            return Ok(judge_by_digest(
+                &self.sequencer.receipts,
+                identity,
+                earlier,
+                self.tenure.age(),
+            ));
         }
+        Ok(verdict)
     }
 
     /// Refuses an attempt that may have been given up for another, which left no receipt that we have, or had

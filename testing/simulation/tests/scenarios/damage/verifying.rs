@@ -47,11 +47,29 @@ fn what_an_older_owner_has_collected_of_a_copys_restore_point_is_no_damage() {
         let past =
             Past { contents, log: log.into_iter().collect(), properties, purging, old_entries };
         let destination = freshet_model::Name::new("copy").unwrap();
-        let readers = [CopyId { destination, generation: head.generation, key: None }].into();
+        let readers =
+            [CopyId { destination, generation: head.generation, key: None, request: None }].into();
         head.restore_points.add(RestorePoint { readers, ..RestorePoint::new(1, past) });
         rig.replace("heads/tenant", Some(head.encode()));
         let found = rig.verify().await.remove(0);
         assert!(found.damage.is_empty() && found.lost_history.is_empty(), "{found:?}");
     });
     told.unwrap();
+}
+
+#[test]
+fn a_digest_that_is_lost_or_cut_short_is_reported() {
+    tell_afresh(async |rig| {
+        let row = json!({"upsert_rows": [{"id": 1}]});
+        assert_eq!(rig.call("POST", "/v2/namespaces/tenant", row, Some("key")).await.0, 200);
+        sleep(ms(700_000)).await;
+        assert_eq!(rig.verify().await[0].lost_history, [""; 0]);
+        let mut keys = rig.world.storage.objects.contents().into_keys();
+        let key = keys.find(|key| key.starts_with("digests/")).unwrap();
+        for damaged in [Some(rig.world.storage.read(&key).unwrap().slice(..10)), None] {
+            rig.replace(&key, damaged);
+            let found = rig.verify().await.remove(0);
+            assert!(matches!(&found.lost_history[..], [lost] if lost.contains(&key)), "{found:?}");
+        }
+    });
 }

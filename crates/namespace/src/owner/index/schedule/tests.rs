@@ -244,6 +244,7 @@ fn a_segment_that_lacks_a_text_index_is_rewritten_at_once() {
 fn receipts_last_one_window_unless_this_node_has_seen_them_for_that_long_before() {
     let info = |epoch| ReceiptsInfo {
         holds_no_ids: true,
+        skipped: Duration::ZERO,
         object: Epoch(epoch).object_id(0),
         last_issued: Age::default(),
         has_resends: false,
