@@ -1,11 +1,9 @@
-# An owner whose clock is over 5 s slow refuses a recent `as_of` as being in the future
+# An owner whose clock was over 5 s slow refused a recent `as_of` as being in the future
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
-- **Workaround:** Mend the clock, or call again later.
 - **Found by:** an independent tester who checked records against the promises
 - **Test:** `an_owner_whose_clock_is_slow_copies_as_of_a_moment_ago` in `testing/simulation/tests/scenarios/stamps.rs`
-- **Left:** All of it.
 
 ## How it showed
 
@@ -13,8 +11,12 @@ A copy as of a moment ago got a 400.
 
 ## Cause
 
-`close_stamp` goes by the node's clock.
+`close_stamp` went by the node's clock alone.
 
 ## Fix
 
-None has been tried. The store's time of day would serve.
+It goes by the later of that clock and the store's time of day. The store's alone would refuse the present of a node whose clock is fast.
+
+## Cost
+
+Commit timestamps still come from the node's clock, as documented. So such a copy has every change that the slow owner dated before `as_of`, even if it really came later.

@@ -88,7 +88,6 @@ fn a_query_across_namespaces_gives_the_stamp_of_each() {
 }
 
 #[test]
-#[should_panic(expected = "known bug slow_clock_refuses_past_as_of")]
 fn an_owner_whose_clock_is_slow_copies_as_of_a_moment_ago() {
     tell(keep_the_past, async |client| {
         create(client).await;
@@ -98,6 +97,6 @@ fn an_owner_whose_clock_is_slow_copies_as_of_a_moment_ago() {
         client.fleet.computer(client.fleet.holders(NAME)[0]).unwrap().set_wall_error(-60_000);
         let body = json!({"copy_from_namespace": {"source_namespace": NAME, "as_of": as_of}});
         let status = client.status_of(0, "POST", "/v2/namespaces/copy".into(), body).await;
-        assert_ne!(status, 400, "known bug slow_clock_refuses_past_as_of");
+        assert_eq!(status, 200);
     });
 }

@@ -393,7 +393,8 @@ impl Writer {
             return Ok(());
         }
         let host = &self.tenure.context.host;
-        let now = host.wall_time();
+        // A time has come if either clock says so: ours may be slow, and it dates the writes if it is fast.
+        let now = host.wall_time().max(self.tenure.context.bucket.time_of_day());
         // Closing a future time would date later writes in the future, and hide them from a copy as of the present.
         if let lead_ms @ 0..=MAX_CLOCK_LEAD_MS = stamp.saturating_sub(now) {
             let passed =
