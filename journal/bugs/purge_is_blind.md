@@ -3,8 +3,8 @@
 - **Status:** partly fixed
 - **Harm:** security
 - **Found by:** an independent reader of the documents
-- **Test:** `no_restart_lets_an_erasure_be_certified_once_old_versions_have_been_seen` in `crates/freshet/tests/cluster/other_stores.rs`
-- **Left:** A purge cannot see soft delete, a stopped node's disk, or old versions if versioning ended and the nodes restarted before any purge met them. `erase` cannot name plain copies outside its prefix. `no_erasure_is_certified_beside_versions_that_no_purge_has_met` is expected to fail.
+- **Test:** `no_restart_lets_an_erasure_be_certified_once_old_versions_have_been_seen`, `no_erasure_is_certified_beside_versions_that_no_purge_has_met` and `azure_keeps_versions_once_it_says_that_a_deletion_was_not_permanent` in `crates/freshet/tests/cluster/other_stores.rs`
+- **Left:** A purge cannot see a stopped node's disk, or Google's soft delete. On Google it also misses versioning that was on only between one start of the nodes and the next. `erase` cannot name plain copies outside its prefix. `no_erasure_is_certified_beside_versions_that_google_has_not_named` is expected to fail.
 
 ## How it showed
 
@@ -16,10 +16,13 @@ Only the running process remembered that the bucket had kept versions.
 
 ## Fix
 
-A purge that meets them leaves the empty object `kept-versions`. No purge is done until the operator has deleted that.
+A node that meets them leaves the empty object `kept-versions`, before its next write or at a purge. No purge is done until the operator has deleted that.
 
-Finding the others takes the right to list versions or to read the bucket's settings, which the documented policy does not give, and which the client library has no call for.
+Azure's soft delete counts too, since the reply to a deletion tells of it. That was tested against a forged reply, and not against Azure.
+
+Google's replies show neither. Its versioning would take a read after each swap to notice. Its soft delete takes the right to list deleted objects or to read the bucket's settings, which the documented policy does not give, and which the client library has no call for.
 
 ## What it costs
 
 One more GET for a request to purge, for the status of one that is done, and for a listing with `include=deleted`.
+Where replies name versions, up to three writes of each process wait for one more GET. On Azure with soft delete, no purge or erasure is certified any more.

@@ -14,7 +14,7 @@ The guide's advice to leave versioning off was the only guard.
 
 ## Fix
 
-The node notices versions, and the status then names them instead of saying that the purge is done. See [the decision](../checks-at-start.md#old-versions). Soft delete leaves no trace in a reply, so it is still assumed to be off.
+The node notices versions, and the status then names them instead of saying that the purge is done. See [the decision](../checks-at-start.md#old-versions). For soft delete, see [purge_is_blind](purge_is_blind.md).
 
 ## Cost
 

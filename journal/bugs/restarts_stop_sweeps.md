@@ -16,6 +16,16 @@ A node sweeps a grace period after it starts, and deletes an orphan a grace peri
 
 ## Fix
 
-None is built. A sooner sweep alone would not help, since the second wait is what lets other nodes finish reading. That would have to be stored with each orphan.
+None is kept. With the pause before a sweep cut to a second, each new node visited the namespace, and the test still failed, on the second wait.
+That change was dropped, since a namespace that kills nodes would then be opened a second after each start.
+
+The second wait cannot be skipped. [A follower](../../crates/namespace/src/follower/probe.rs) that trusts its clock relies on no entry going sooner, and would take a collected slot for the log's end.
+Nor can a new node tell that it is over. No head says when it ceased to need an object, so the bucket looks the same a second and an hour after that swap.
+
+| Way out | Against it |
+|---|---|
+| Go by the head's `deleted_at` | It is one node's time of day, so a slow clock would shorten the wait. And a restore point needs the objects for longer |
+| Date each swap by the store's clock | Fresh answers would come to rest on that clock |
+| Keep in the head the `age` at which it last dropped an object, and save the age every few seconds | Sound, but it changes the stored format, and adds swaps to every owner that has garbage |
 
 A tombstone's id, which the same report named, now goes by its date: see `a_deleted_rows_id_goes_by_the_deadline_though_other_rows_keep_being_overwritten`.

@@ -251,6 +251,11 @@ impl Bucket {
         self.store.time_of_day().map_or(own, |it| own.clamp(*it.start(), *it.end()))
     }
 
+    /// See [`Store::old_versions`].
+    pub fn old_versions(&self) -> crate::OldVersions {
+        self.store.old_versions()
+    }
+
     /// See [`Store::keeps_versions`].
     pub async fn keeps_versions(&self) -> Result<bool, Unreachable> {
         self.once(self.store.keeps_versions()).await

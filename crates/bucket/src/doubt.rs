@@ -33,6 +33,11 @@ impl Doubt {
         self.0.times_raised.load(Ordering::SeqCst)
     }
 
+    /// Whether it is raised now.
+    pub fn is_raised(&self) -> bool {
+        self.0.is_raised.load(Ordering::SeqCst)
+    }
+
     /// Lowers the flag, and says whether it was raised.
     pub fn take(&self) -> bool {
         self.0.is_raised.swap(false, Ordering::SeqCst)

@@ -46,6 +46,6 @@ pub use link::{CONCURRENT_LARGE_PUTS, read_cost};
 pub use memory_store::MemoryStore;
 pub use probe::ProbeError;
 pub use settle::{Created, Swapped};
-pub use store::{Listed, Object, Precondition, Progress, Store, StoreError, Tag};
+pub use store::{Listed, Object, OldVersions, Precondition, Progress, Store, StoreError, Tag};
 pub use trial::Trial;
 pub use upload_note::parse_upload_note;

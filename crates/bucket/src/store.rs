@@ -107,6 +107,17 @@ impl Progress {
     }
 }
 
+/// What a store's replies have shown of its keeping what is replaced or deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OldVersions {
+    /// Nothing.
+    Unseen,
+    /// One named a version. [`Store::keeps_versions`] tries to read that.
+    Named,
+    /// That it does.
+    Kept,
+}
+
 /// Object storage with strongly consistent reads, listings and conditional writes.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
@@ -149,9 +160,13 @@ pub trait Store: Send + Sync + 'static {
     fn time_of_day(&self) -> Option<RangeInclusive<i64>> {
         None
     }
-    /// Whether the PUTs so far show that the store keeps what is replaced or deleted.
+    /// Whether the replies so far show that the store keeps what is replaced or deleted.
     async fn keeps_versions(&self) -> Result<bool, StoreError> {
         Ok(false)
+    }
+    /// What is known of that with no further request.
+    fn old_versions(&self) -> OldVersions {
+        OldVersions::Unseen
     }
     /// What the store says, if it does not accept our credentials for writing `key`. Stores nothing.
     async fn denies_writing(&self, _key: &str) -> Option<String> {

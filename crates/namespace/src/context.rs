@@ -10,6 +10,7 @@ use freshet_host::{Host, Instant};
 use freshet_model::{Error, refuse};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::receipts::bundles::Bundles;
+use freshet_storage::retention::kept_versions::VersionWatch;
 use freshet_storage::verify::scrub::Scrubber;
 
 use crate::Settings;
@@ -74,6 +75,7 @@ pub struct Context {
     pub(crate) put_budget: PutBudget,
     pub(crate) inherited_receipts: InheritedReceipts,
     pub(crate) bundles: Bundles,
+    pub(crate) versions: VersionWatch,
 }
 
 impl Context {
@@ -120,6 +122,7 @@ impl Context {
             inline_writes: InlineBudget::default(),
             inherited_receipts,
             bundles: Bundles::default(),
+            versions: VersionWatch::default(),
         }
     }
 

@@ -3,8 +3,9 @@
 //! Nodes share no time of day, so a successor cannot tell how old an inherited receipt is. Instead
 //! each owner adds the time that passes on its own monotonic clock to the age that it inherited, and
 //! saves the sum with every head and every receipt. The next owner goes on from the greatest age
-//! that it finds. Time with no owner, and time since a failed owner last saved anything, is not
-//! counted. So the age never gains on real time, and a receipt may expire late but never early.
+//! that it finds. Time with no owner, and time since a failed owner last saved anything, counts only if
+//! the next owner has measured it itself. So the age never gains on real time, and a receipt may expire
+//! late but never early.
 
 use std::ops::Add;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
-/// For how long a namespace is known to have had an owner.
+/// How much time its owners know to have passed in a namespace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Age(pub Duration);
 
@@ -34,6 +35,11 @@ impl AgeClock {
     /// Goes on from `inherited`. Earlier owners must be unable to save anything after `now`.
     pub fn resume(inherited: Age, now: Instant) -> Self {
         Self { inherited, started: now }
+    }
+
+    /// When it was resumed.
+    pub fn started(self) -> Instant {
+        self.started
     }
 
     /// The namespace's age at `time`, by this owner's clock.

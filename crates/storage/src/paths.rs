@@ -95,9 +95,9 @@ pub fn marker(name: &Name, id: ObjectId) -> String {
 /// What the key of a marker says, besides its namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marker {
-    /// No other marker has it.
+    /// No other marker has it, except a reminder that takes its place.
     pub id: ObjectId,
-    /// Makes it a *reminder*: nothing is left to do but a purge at this time, in milliseconds since 1970.
+    /// Makes it a *reminder*: nothing is left to do before this time, in milliseconds since 1970.
     pub due: Option<i64>,
 }
 

@@ -3,6 +3,7 @@
 //! The library's own retries are off: they report a conditional PUT that landed as refused.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -14,6 +15,7 @@ use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
 use super::credentials::{Renewed, unavailable};
+use super::soft_delete::SoftDeleteWatch;
 use crate::digest::Signer;
 use crate::genuine::{self, Connector};
 
@@ -69,6 +71,7 @@ impl Provider {
         self,
         bucket: &str,
         settings: &Settings,
+        keeps_deleted: &Arc<AtomicBool>,
     ) -> Result<Arc<dyn Client>, BadSettings> {
         // The library quotes a request's URL in its errors, and those are logged.
         let mut endpoints = settings.iter().filter(|(name, _)| is_endpoint(name));
@@ -82,7 +85,7 @@ impl Provider {
         }
         let client = match self {
             Self::S3 => s3(bucket, settings),
-            Self::Azure => azure(bucket, settings),
+            Self::Azure => azure(bucket, settings, keeps_deleted.clone()),
             Self::Google => google(bucket, settings),
         };
         client.map_err(|error| BadSettings(error.to_string()))
@@ -170,7 +173,11 @@ fn check_needs_no_metadata(builder: &AmazonS3Builder) -> object_store::Result<()
     ))
 }
 
-fn azure(container: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>> {
+fn azure(
+    container: &str,
+    settings: &Settings,
+    keeps_deleted: Arc<AtomicBool>,
+) -> object_store::Result<Arc<dyn Client>> {
     let mut builder = MicrosoftAzureBuilder::new().with_client_options(client_options());
     for (key, value) in recognised(settings, "AZURE_") {
         if key == AzureConfigKey::Endpoint && value.starts_with("http://") {
@@ -188,6 +195,7 @@ fn azure(container: &str, settings: &Settings) -> object_store::Result<Arc<dyn C
         .with_retry(no_retries());
     let credentials = Renewed::from(builder.clone().build()?.credentials());
     let connector = Connector(&genuine::AZURE, Signer::Azure(credentials.clone()));
+    let connector = SoftDeleteWatch { inner: connector, keeps_deleted };
     Ok(Arc::new(builder.with_http_connector(connector).with_credentials(credentials).build()?))
 }
 

@@ -5,7 +5,10 @@
 //! we look for a version that has been replaced. A process makes a PUT every second, and so soon learns of a change.
 //!
 //! R2 names versions too, but has none. It is believed only once it says that it does not implement reading one.
+//!
+//! Soft delete counts as keeping versions. Only Azure tells of it, in its reply to a deletion.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use object_store::path::Path;
@@ -15,7 +18,7 @@ use parking_lot::Mutex;
 use super::errors::{failed, has_code};
 use super::provider::{Client, Provider};
 use crate::genuine::Call;
-use crate::{Precondition, StoreError, Tag};
+use crate::{OldVersions, Precondition, StoreError, Tag};
 
 /// S3's name for the version of an object that has only one.
 const NO_VERSION: &str = "null";
@@ -23,7 +26,7 @@ const NO_VERSION: &str = "null";
 #[derive(Default)]
 pub(super) struct Versions {
     /// Never lowered, since turning versioning off deletes no version.
-    are_kept: AtomicBool,
+    pub(super) are_kept: Arc<AtomicBool>,
     /// On Google, the object that was last swapped, and the generation that it had.
     replaced: Mutex<Option<(Path, String)>>,
     /// Elsewhere, the object whose PUT last named a version, and that version.
@@ -48,6 +51,13 @@ impl Versions {
         } else if let Precondition::Matches(Tag(generation)) = when {
             *self.replaced.lock() = Some((path, generation));
         }
+    }
+
+    pub(super) fn seen(&self) -> OldVersions {
+        if self.are_kept.load(Relaxed) {
+            return OldVersions::Kept;
+        }
+        if self.named.lock().is_some() { OldVersions::Named } else { OldVersions::Unseen }
     }
 
     pub(super) async fn are_kept(&self, client: &dyn Client) -> Result<bool, StoreError> {

@@ -131,13 +131,10 @@ async fn a_purge_is_never_said_to_be_done_once_the_bucket_keeps_versions() {
 }
 
 /// Gives a cluster that was written while its bucket kept versions, and has been restarted since that ended.
-async fn once_versioned(server: &Server, asks_meanwhile: bool) -> Cluster {
-    let cluster = Cluster::start_on(
-        Some(server.at("s3://freshet/once")),
-        1,
-        &["--grace=500", "--purge-within=40s"],
-    )
-    .await;
+async fn once_versioned(server: &Server, location: &str, asks_meanwhile: bool) -> Cluster {
+    let cluster =
+        Cluster::start_on(Some(server.at(location)), 1, &["--grace=500", "--purge-within=40s"])
+            .await;
     server.set_faults(Faults { quirks: vec![Quirk::ClaimsVersions], ..Faults::default() });
     Table::new("cases", 4).upsert(&cluster.client(0), 0..10, 1).await;
     if asks_meanwhile {
@@ -152,18 +149,27 @@ async fn once_versioned(server: &Server, asks_meanwhile: bool) -> Cluster {
 #[tokio::test(flavor = "multi_thread")]
 async fn no_restart_lets_an_erasure_be_certified_once_old_versions_have_been_seen() {
     let server = Server::start().await;
-    let cluster = once_versioned(&server, true).await;
+    let cluster = once_versioned(&server, "s3://freshet/once", true).await;
     crate::tool::tool(&cluster, "erase --prefix cases").await.failed("old versions");
     store(&server.at("s3://freshet/once")).delete(&["kept-versions".into()]).await.unwrap();
     crate::tool::tool(&cluster, "erase --prefix cases").await.ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known bug purge_is_blind")]
 async fn no_erasure_is_certified_beside_versions_that_no_purge_has_met() {
     let server = Server::start().await;
-    let ran =
-        crate::tool::tool(&once_versioned(&server, false).await, "erase --prefix cases").await;
+    let cluster = once_versioned(&server, "s3://freshet/once", false).await;
+    let ran = crate::tool::tool(&cluster, "erase --prefix cases").await;
+    assert!(!ran.stdout.contains("erased cases"));
+    ran.failed("old versions");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known bug purge_is_blind")]
+async fn no_erasure_is_certified_beside_versions_that_google_has_not_named() {
+    let server = Server::start().await;
+    let cluster = once_versioned(&server, "gs://freshet/once", false).await;
+    let ran = crate::tool::tool(&cluster, "erase --prefix cases").await;
     assert!(!ran.stdout.contains("erased cases"), "known bug purge_is_blind");
 }
 
@@ -190,5 +196,27 @@ async fn a_store_that_names_versions_keeps_them_unless_it_cannot_read_any() {
         let store = store(&ExternalBucket { endpoint: proxy.url.clone(), ..direct });
         store.put("key", "body".into(), freshet_bucket::Precondition::Absent).await.unwrap();
         assert_eq!(store.keeps_versions().await.unwrap(), are_kept, "{status}");
+    }
+}
+
+#[tokio::test]
+async fn azure_keeps_versions_once_it_says_that_a_deletion_was_not_permanent() {
+    let server = Server::start().await;
+    let proxy = Proxy::start(&server.at("s3://freshet").endpoint).await;
+    let settings = [
+        ("AZURE_STORAGE_ENDPOINT", proxy.url.as_str()),
+        ("AZURE_STORAGE_ACCOUNT_NAME", "account"),
+        ("AZURE_STORAGE_ACCOUNT_KEY", "dW51c2Vk"),
+    ];
+    let store = freshet_bucket::CloudStore::with_settings("az://freshet", settings).unwrap();
+    for is_permanent in [true, false] {
+        let body = format!(
+            "--batch\r\nContent-Type: application/http\r\nContent-ID: 0\r\n\r\n\
+             HTTP/1.1 202 Accepted\r\nx-ms-delete-type-permanent: {is_permanent}\r\n\r\n--batch--\r\n"
+        );
+        let headers = "content-type: multipart/mixed; boundary=batch\r\n";
+        proxy.forge("comp=batch", Forgery { status: 202, headers, body: body.leak() });
+        store.delete(&["key".into()]).await.unwrap();
+        assert_eq!(store.keeps_versions().await.unwrap(), !is_permanent);
     }
 }

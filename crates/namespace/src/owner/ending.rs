@@ -10,10 +10,10 @@ use crate::replica::Replica;
 /// How a tenure ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// Given up in good order, with nothing left to index or expire.
+    /// Given up in good order, with nothing left to index.
     Tidy {
-        /// When someone must come back to purge deleted rows, in milliseconds since 1970.
-        purge_due: Option<i64>,
+        /// When someone must come back to purge deleted rows or to drop receipts, in milliseconds since 1970.
+        due: Option<i64>,
     },
     /// Given up with work left, lost or abandoned.
     Untidy,

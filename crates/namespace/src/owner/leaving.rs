@@ -7,6 +7,7 @@
 
 use freshet_host::Instant;
 use freshet_model::Error;
+use freshet_storage::age::AgeClock;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::position::Position;
 use tokio::sync::MutexGuard;
@@ -57,6 +58,9 @@ impl<'a> Leaving<'a> {
         if !self.tenure.replica.stop() {
             return Err(no_longer_owner());
         }
+        // Its receipts go on ageing until this node opens it again.
+        let context = &self.tenure.context;
+        context.inherited_receipts.clock(&head, AgeClock::resume(head.age, context.host.now()));
         self.tenure.swap_head(&mut self.saved, head).await
     }
 

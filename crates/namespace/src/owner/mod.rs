@@ -505,8 +505,11 @@ impl Owner {
         oldest.is_ok_and(|epoch| epoch.is_some_and(|epoch| epoch < self.tenure.epoch))
     }
 
-    /// When there is next something to index or purge, as a time of day. In doubt, that is at once.
+    /// When there is next something to index, purge or look for, as a time of day. In doubt, that is at once.
     pub fn next_work(&self) -> Option<i64> {
+        if self.collector.is_in_doubt() {
+            return Some(AT_ONCE);
+        }
         match self.tenure.head.try_lock() {
             Ok(saved) if self.replica.read(|state| state.tail.is_empty()) == Ok(true) => {
                 self.tenure.purge_due(&saved.head).unwrap_or(Some(AT_ONCE))

@@ -74,6 +74,8 @@ pub struct Tenure {
     /// When a copy filled the namespace, while writes wait for the rewriting of its overdue rows.
     pub(crate) filled_overdue: parking_lot::Mutex<Option<Instant>>,
     pub(crate) clock: AgeClock,
+    /// When the receipts of the head that began the tenure may go, whatever the age.
+    pub(crate) inherited_expiry: Instant,
     pub(crate) replica: Arc<Replica>,
     /// Held across a swap and the update of the replica that follows it.
     pub(crate) head: AsyncMutex<SavedHead>,
@@ -109,8 +111,7 @@ impl Tenure {
         let now = context.host.now();
         // A head that was handed over has not been read from the bucket.
         saved.head.convert_spares();
-        let issued = state.tail_receipts().map(|receipt| receipt.issued);
-        let age = issued.fold(saved.head.age, Ord::max);
+        let (age, inherited_expiry) = inherit_age(&context, &saved.head, state, now);
         let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
         let mirrored_end = Some(end)
             .filter(|it| state.documents.existing().is_ok() && saved.head.mirrors(it.epoch));
@@ -150,6 +151,7 @@ impl Tenure {
             ),
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(age, now),
+            inherited_expiry,
             renewals: Renewals::new(&saved.head.copies, age),
             digesting: Digesting::new(&saved.head),
             early_receipts: Mutex::default(),
@@ -416,21 +418,40 @@ impl Tenure {
         Ok(for_rows.into_iter().chain(self.next_expiry(head)).min())
     }
 
+    /// When the last of the head's receipts expires, as a time of day.
+    fn receipts_due(&self, head: &Head) -> Option<i64> {
+        let Context { host, settings, .. } = &*self.context;
+        let last_issued = head.receipts.iter().map(|info| info.last_issued).max()?;
+        let left = self.clock.time_of(last_issued + settings.idempotency_window) - host.now();
+        Some(host.wall_time().saturating_add(left.as_millis() as i64))
+    }
+
     /// How the tenure would end if the namespace were released now. The caller holds the head's lock.
     pub(crate) fn ending_by_release(&self, head: &Head) -> Ending {
         let is_indexed = self.backlog.lock().is_empty()
             && self.replica.read(|state| state.tail.is_empty()) == Ok(true);
         match self.purge_due(head) {
-            Ok(purge_due)
-                if is_indexed
-                    && head.receipts.is_empty()
-                    && !head.restore_points.serve_copies() =>
-            {
-                Ending::Tidy { purge_due }
+            Ok(purge_due) if is_indexed && !head.restore_points.serve_copies() => {
+                Ending::Tidy { due: purge_due.into_iter().chain(self.receipts_due(head)).min() }
             }
             _ => Ending::Untidy,
         }
     }
+}
+
+/// The age with which a tenure begins `now`, and its [`Tenure::inherited_expiry`].
+///
+/// The age takes in the time for which this node has known the head's receipts, so that no restart loses that.
+fn inherit_age(context: &Context, head: &Head, state: &State, now: Instant) -> (Age, Instant) {
+    let saved = state.tail_receipts().map(|receipt| receipt.issued).fold(head.age, Ord::max);
+    let known = context.inherited_receipts.clock(head, AgeClock::resume(saved, now));
+    // Whatever else is dated by the age may be newer than those receipts, and would end early.
+    let dates_only_receipts = state.documents.existing().is_ok()
+        && state.tail.is_empty()
+        && head.copies.is_empty()
+        && !head.restore_points.serve_copies();
+    let age = if dates_only_receipts { saved.max(known.age_at(now)) } else { saved };
+    (age, known.started() + context.settings.idempotency_window)
 }
 
 impl Freshness for Tenure {

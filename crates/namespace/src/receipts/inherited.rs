@@ -1,32 +1,34 @@
-//! When the receipts that this node found in a head may go.
+//! For how long this node has known the receipts that a head names.
 //!
-//! A namespace does not age between the brief visits of a sweep, so by its age alone its receipts
-//! would outlast a great many of them. The node therefore remembers when it first saw each.
+//! A namespace has no owner between the brief visits of a sweep, so by its owners' time alone its receipts
+//! would outlast a great many of them. The node therefore keeps a clock running from when it first saw each.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use freshet_format::ObjectId;
-use freshet_host::Instant;
+use freshet_storage::age::AgeClock;
+use freshet_storage::head::Head;
 use parking_lot::Mutex;
 
 /// Several times the namespaces that a lost node can leave to be swept.
 const MAX_INHERITED: usize = 1 << 16;
 
 #[derive(Default)]
-pub(crate) struct InheritedReceipts(Mutex<(BTreeMap<ObjectId, Instant>, VecDeque<ObjectId>)>);
+pub(crate) struct InheritedReceipts(Mutex<(BTreeMap<ObjectId, AgeClock>, VecDeque<ObjectId>)>);
 
 impl InheritedReceipts {
-    /// The expiry of the `newest` object and those before it: `fresh`, unless they were seen before.
-    pub fn expiry(&self, newest: ObjectId, fresh: Instant) -> Instant {
-        let (expiries, arrivals) = &mut *self.0.lock();
-        if let Some(&expiry) = expiries.get(&newest) {
-            return expiry;
+    /// The clock that has run since the newest of `head`'s objects was first seen. If that is now, it is `fresh`.
+    pub fn clock(&self, head: &Head, fresh: AgeClock) -> AgeClock {
+        let Some(newest) = head.receipts.last().map(|info| info.object) else { return fresh };
+        let (clocks, arrivals) = &mut *self.0.lock();
+        if let Some(&clock) = clocks.get(&newest) {
+            return clock;
         }
         if arrivals.len() >= MAX_INHERITED {
-            arrivals.pop_front().map(|oldest| expiries.remove(&oldest));
+            arrivals.pop_front().map(|oldest| clocks.remove(&oldest));
         }
         arrivals.push_back(newest);
-        expiries.insert(newest, fresh);
+        clocks.insert(newest, fresh);
         fresh
     }
 }

@@ -31,6 +31,7 @@ use freshet_storage::retention::purging::wait_ms;
 use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::peer::{self, Message};
 use crate::registry::Registry;
@@ -56,7 +57,8 @@ const MIN_SWEEP_PAUSES: u32 = 4;
 const MAX_NAMESPACES: usize = 50_000;
 
 /// Work that is due has a deadline, so a sweep tries to do it in so many rounds of visits, up to a limit on those.
-const ROUNDS_FOR_DUE_WORK: usize = 8;
+/// A visit takes seconds, and the rounds must fit in the shortest sweep.
+const ROUNDS_FOR_DUE_WORK: usize = 4;
 const MAX_CONCURRENT_VISITS: usize = 64;
 
 /// Sweeps the namespaces that fall to this node.
@@ -99,11 +101,14 @@ impl Sweeper {
         let shortest = MIN_SWEEP_TIME.max(settings.grace * MIN_SWEEP_PAUSES);
         let (count, end) =
             (namespaces.len(), host.now() + shortest.max(settings.collect_within() / 4));
-        let width = self.count_due(&namespaces) / ROUNDS_FOR_DUE_WORK;
-        let visits = stream::iter(namespaces)
-            .take_while(|_| ready(host.now() < end))
-            .map(|(name, markers)| self.visit_anywhere(name, markers))
-            .buffer_unordered(width.clamp(CONCURRENT_SWEEPS, MAX_CONCURRENT_VISITS));
+        let (due, turns) = (self.count_due(&namespaces), &Semaphore::new(CONCURRENT_SWEEPS));
+        let visit = |(rank, (name, markers))| async move {
+            // Only the work that is due is hurried.
+            let _turn = if rank < due { None } else { Some(turns.acquire().await) };
+            host.now() < end && self.visit_anywhere(name, markers).await
+        };
+        let width = (due / ROUNDS_FOR_DUE_WORK).clamp(CONCURRENT_SWEEPS, MAX_CONCURRENT_VISITS);
+        let visits = stream::iter(namespaces).enumerate().map(visit).buffer_unordered(width);
         Ok(visits.filter(|is_done| ready(*is_done)).count().await == count && is_all)
     }
 
@@ -114,8 +119,8 @@ impl Sweeper {
         let mut pages = pages(&context.bucket, paths::MARKERS, None, None);
         let (mut markers, mut known, mut is_all) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), true);
         while let Some(page) = pages.try_next().await? {
-            // A reminder that is further ahead than any wait was set by another clock, or under a longer
-            // `purge_within`, so it is visited now.
+            // A reminder that is further ahead than any purge's wait may have been set by another clock, or
+            // under a longer `purge_within`, so it is visited now. If it is for receipts, that saves their age.
             let now = context.host.wall_time();
             let ahead =
                 now.saturating_add(1)..=now.saturating_add(wait_ms(context.settings.purge_within));

@@ -403,13 +403,14 @@ async fn leave(
 ) {
     // It stays on as a follower if the namespace needs any, until the new owner dismisses it.
     let replicas = owned.plan.lock().demanded().max(owned.owner.tenure().pinned_replicas());
-    let next_work = owned.owner.next_work();
+    // Asked first, since after a release the collector gives it up.
+    let (marker, next_work) = (owned.owner.collector().marker(), owned.owner.next_work());
     let left = match heir {
         Some(heir) => hand_over(&registry, &owned, heir, replicas > 1 && !lacks_room).await,
         None => release(&owned.owner).await,
     };
     if left.is_ok()
-        && let Some(marker) = owned.owner.collector().marker_unless_in_doubt()
+        && let Some(marker) = marker
     {
         let now = registry.context.host.now();
         registry.sweep_order.lock().note_release(owned.name(), marker, next_work, now);

@@ -1,7 +1,7 @@
 //! The order of a sweep's visits. It does no I/O and reads no clock.
 //!
-//! Most visits find nothing to do: a namespace keeps its marker for as long as it has a receipt, and each
-//! marker is visited twice. On a crowded node they take long, and a purge must not wait behind them.
+//! Most visits find nothing to do: each marker is visited twice, and a reminder that lies far ahead is
+//! visited early. On a crowded node they take long, and a purge must not wait behind them.
 //! All that is kept here is a hint. Losing it changes the order, and leaves nothing out.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +19,8 @@ pub(crate) enum Urgency {
     /// There may be, since this node knows nothing of some marker.
     Unknown,
     CanWait,
+    /// It has only reminders for later, which this node has left or seen to.
+    Early,
 }
 
 /// What this node knows of the markers in the bucket. Every sweep drops those that have gone, which
@@ -59,7 +61,7 @@ impl SweepOrder {
     }
 
     /// Namespaces are visited in the order of this. Among equals, the one that was seen last goes last, so
-    /// sweeps that are cut short still come to all. Any reminder among `markers` is due.
+    /// sweeps that are cut short still come to all.
     pub fn rank(
         &self,
         name: &Name,
@@ -68,8 +70,9 @@ impl SweepOrder {
     ) -> (Urgency, Option<Instant>) {
         let known = |marker: &Marker| self.0.get(&(name.clone(), marker.id));
         let urgency = |marker: &Marker| match known(marker) {
-            _ if marker.due.is_some() => Urgency::Due,
+            _ if marker.due.is_some_and(|due| due <= wall_time) => Urgency::Due,
             Some(Known { due: Some(due), .. }) if *due <= wall_time => Urgency::Due,
+            Some(_) if marker.due.is_some() => Urgency::Early,
             Some(_) => Urgency::CanWait,
             None => Urgency::Unknown,
         };

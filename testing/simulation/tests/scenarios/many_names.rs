@@ -172,7 +172,47 @@ fn sweeps_hurry_when_much_work_is_due() {
 }
 
 #[test]
-#[should_panic(expected = "known bug sweeps_fall_behind")]
 fn the_rows_of_a_fast_churn_of_names_leave_the_bucket_by_their_deadline() {
-    assert_eq!(count_overdue_after_a_churn(), 0, "known bug sweeps_fall_behind");
+    assert_eq!(count_overdue_after_a_churn(), 0);
+}
+
+fn sweep_often(plan: &mut Plan) {
+    (plan.nodes, plan.settings.grace) = (1, ms(5_000));
+    (plan.settings.purge_within, plan.settings.idle_release) = (ms(120_000), ms(10_000));
+}
+
+#[test]
+fn the_receipts_of_a_released_name_go_on_time_though_no_node_lasts_for_their_window() {
+    tell(sweep_often, async |client| {
+        write(client, NAME).await;
+        client.manage("DELETE", path(NAME), Value::Null).await;
+        sleep(ms(280_000)).await;
+        client.fleet.replace_all().await;
+        assert_ne!(keys_with(client, "/receipts/"), [""; 0]);
+        sleep(ms(150_000)).await;
+        assert_eq!(keys_with(client, "/receipts/"), [""; 0]);
+    });
+}
+
+#[test]
+fn a_name_that_has_only_receipts_left_is_not_opened_until_they_expire() {
+    let adjust = |plan: &mut Plan| {
+        sweep_often(plan);
+        (plan.settings.purge_within, plan.settings.retention) = (ms(600_000), Some(Duration::ZERO));
+    };
+    tell(adjust, async |client| {
+        let head =
+            || client.fleet.world.storage.objects.contents().remove(&format!("heads/{NAME}"));
+        write(client, NAME).await;
+        client.manage("DELETE", path(NAME), Value::Null).await;
+        sleep(ms(30_000)).await;
+        let released = head().unwrap();
+        sleep(ms(260_000)).await;
+        assert!(head().unwrap() == released, "it was opened in vain");
+        sleep(ms(200_000)).await;
+        assert_eq!(
+            [keys_with(client, "/receipts/"), keys_with(client, "chores/")].concat(),
+            [""; 0]
+        );
+    });
 }

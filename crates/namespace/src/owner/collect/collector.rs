@@ -10,17 +10,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_bucket::{Bucket, Doubt};
 use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::{Encryption, Error};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Head, ReceiptsInfo};
-use freshet_storage::paths::{self, Part, Side};
+use freshet_storage::paths::{self, Marker, Part, Side};
 use freshet_storage::position::Position;
 use freshet_storage::receipts::{Receipt, put_receipts};
 use freshet_storage::retention::marker::{
-    last_time_to_put, put_marker, put_reminder, put_while_watched, watch_period,
+    last_time_to_put, put_marker, put_while_watched, watch_period,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify};
@@ -191,6 +192,11 @@ impl Collector {
         self.doubt.raise();
     }
 
+    /// Whether there is reason to list the namespace.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.doubt.is_raised()
+    }
+
     /// Our marker. If there is reason to list the namespace, it becomes the sweep's instead.
     pub fn marker_unless_in_doubt(&self) -> Option<ObjectId> {
         let mut ledger = self.ledger.lock();
@@ -337,7 +343,8 @@ impl Collector {
             ledger.marker_stays_until = self.tenure.context.host.now() + MIN_MARKER_AGE;
             self.changed.notify_one();
         }
-        Ok(())
+        // Last, since the reply to the marker may be the first to name a version.
+        self.tenure.context.versions.note_if_kept(&self.tenure.context.bucket).await
     }
 
     async fn put_own_marker(&self) -> Result<ObjectId, Error> {
@@ -377,28 +384,30 @@ impl Collector {
         self.schedule(context.host.now() + context.settings.grace, markers);
     }
 
-    /// Gives up the marker if nothing is left to do, or after a release, nothing but to purge. It then
-    /// also says when that is due.
+    /// Gives up the marker if nothing is left to do, or after a release, nothing before a certain time.
+    /// It then also gives that time.
     async fn take_needless_marker(&self) -> Option<(ObjectId, Option<i64>)> {
         let saved = self.tenure.head.lock().await;
         let _marking = self.marking.lock().await;
-        let purge_due = match (self.tenure.ending(), self.tenure.ending_by_release(&saved.head)) {
-            (Some(Ending::Tidy { purge_due }), _) => purge_due,
-            (None, Ending::Tidy { purge_due: None }) => None,
+        let due = match (self.tenure.ending(), self.tenure.ending_by_release(&saved.head)) {
+            (Some(Ending::Tidy { due }), _) => due,
+            (None, Ending::Tidy { due: None }) => None,
             _ => return None,
         };
         let mut ledger = self.ledger.lock();
         let needless = ledger.garbage.is_empty() && ledger.open_outputs.is_empty();
         // One that is given up in doubt stays in the bucket, for a sweep.
         let marker = ledger.marker.take_if(|_| needless).filter(|_| !self.doubt.take())?;
-        Some((marker, purge_due))
+        Some((marker, due))
     }
 
-    /// Deletes the marker, once a reminder has taken its place if rows wait to be purged.
-    async fn remove_marker(&self, marker: ObjectId, purge_due: Option<i64>) -> Result<(), Error> {
-        let Tenure { context, name, epoch, .. } = &*self.tenure;
-        if let Some(due) = purge_due {
-            put_reminder(&context.host, &context.bucket, name, *epoch, due).await?;
+    /// Deletes the marker, once a reminder has taken its place if some work is `due` later.
+    async fn remove_marker(&self, marker: ObjectId, due: Option<i64>) -> Result<(), Error> {
+        let Tenure { context, name, .. } = &*self.tenure;
+        if let Some(due) = due {
+            // Under the same id, by which this node's sweeps know it for their own.
+            let reminder = Marker { id: marker, due: Some(due) }.key(name);
+            context.bucket.put(&reminder, Bytes::new()).await.map_err(unreachable)?;
         }
         context.bucket.delete(&[paths::marker(name, marker)]).await.map_err(unreachable)
     }
@@ -450,9 +459,9 @@ async fn run(collector: Arc<Collector>) {
                 .await;
             continue;
         }
-        if let Some((marker, purge_due)) = collector.take_needless_marker().await {
+        if let Some((marker, due)) = collector.take_needless_marker().await {
             // A marker that stays behind only costs a sweep one listing.
-            let _ = Box::pin(collector.remove_marker(marker, purge_due)).await;
+            let _ = Box::pin(collector.remove_marker(marker, due)).await;
         }
         if ending.is_some() {
             return;

@@ -56,17 +56,13 @@ impl PublisherHandle {
         let (context, is_retiring) = (&tenure.context, watch::Sender::new(false));
         let now = context.host.now();
         let awaited_at = watch::Sender::new(Instant::default());
-        let latest_expiry = now + context.settings.idempotency_window;
-        let inherited_expiry = head.receipts.last().map_or(latest_expiry, |newest| {
-            context.inherited_receipts.expiry(newest.object, latest_expiry)
-        });
         let (settings, random) = (context.settings.clone(), context.host.random());
         let publisher = Publisher {
             schedule: Schedule::new(
                 settings,
                 tenure.epoch,
                 tenure.clock,
-                inherited_expiry,
+                tenure.inherited_expiry,
                 now,
                 random,
             ),
