@@ -392,7 +392,12 @@ fn release_soon(plan: &mut Plan) {
 
 #[test]
 fn a_released_namespace_costs_no_request_until_its_purge_is_due() {
-    tell(release_soon, async |client| {
+    let adjust = |plan: &mut Plan| {
+        release_soon(plan);
+        // Receipts that outlast the release would need a visit of their own.
+        plan.settings.idempotency_window = ms(2_000);
+    };
+    tell(adjust, async |client| {
         let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
         delete_from_a_large_segment(client).await;
         let deadline = fleet.world.now() + purge_deadline(&fleet.plan.settings);
