@@ -36,7 +36,7 @@ mod withheld;
 
 pub use attempts::Unreachable;
 pub use bucket::{Bucket, LARGE_PUT_BYTES, PART_BYTES};
-pub use cloud::{BadSettings, CloudStore};
+pub use cloud::{BadSettings, CloudStore, may_be_hidden};
 pub use doubt::Doubt;
 pub use encryption::{CANARIES, NAMESPACES};
 pub use folder_store::{FolderStore, is_partial_file};

@@ -122,6 +122,11 @@ impl Marker {
     }
 }
 
+/// Holds every marker of the namespace.
+pub fn markers_of(name: &Name) -> String {
+    format!("{MARKERS}{name}/")
+}
+
 /// Holds every [`Part`] of the namespace.
 pub fn prefix(name: &Name) -> String {
     format!("{NAMESPACES}{name}/")

@@ -12,7 +12,7 @@ mod upload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_bucket::{Bucket, Swapped};
+use freshet_bucket::{Bucket, Doubt, Swapped};
 use freshet_cluster::{Transport, read_roster};
 use freshet_format::{Feature, ObjectId};
 use freshet_model::{Changes, Error, LifeId, Name, Properties, refuse};
@@ -28,7 +28,7 @@ use freshet_storage::list::live_keys;
 use freshet_storage::log::read_entries;
 use freshet_storage::paths;
 use freshet_storage::position::Epoch;
-use freshet_storage::retention::marker::put_reminder;
+use freshet_storage::retention::marker::{put_marker, put_reminder};
 
 use self::upload::{Upload, delete_leftovers};
 use crate::archive::Archive;
@@ -156,7 +156,8 @@ impl Restorer<'_> {
         }
         let schema = Arc::make_mut(&mut image.contents.schema);
         schema.encryption = rekey(self.rekeys, &schema.encryption);
-        let encrypting = &keys.encrypting(bucket, &schema.encryption).await?;
+        let doubt = Doubt::default();
+        let encrypting = &keys.encrypting(bucket, &schema.encryption).await?.reporting_to(&doubt);
         let key_fingerprint = schema.encryption.as_deref().map_or(0, fingerprint);
         let reserve = |head: &mut Head| {
             head::reserve(head, bucket.time_of_day());
@@ -184,6 +185,10 @@ impl Restorer<'_> {
                 is_resumed,
             };
             let restored = upload.run(image.clone()).await?;
+            // A PUT of this run, or of the one that it resumes, may yet land. A purge must wait for that.
+            if is_resumed || doubt.is_raised() {
+                put_marker(host, bucket, name, epoch).await?;
+            }
             self.remind(name, epoch, wait_ms, due).await?;
             let (roster, _) = read_roster(bucket).await.map_err(unavailable)?;
             let life = roster.is_on(FORMAT_7).then(|| LifeId(host.random()));

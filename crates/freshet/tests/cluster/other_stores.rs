@@ -18,6 +18,27 @@ async fn a_cluster_on_seaweedfs_indexes_fails_over_and_survives_losing_its_disks
 }
 
 #[tokio::test]
+#[ignore = "needs SeaweedFS; `scripts/test rust` installs it and runs this"]
+async fn a_name_whose_folders_seaweedfs_hides_is_swept() {
+    let data = Folder::new();
+    let server = Seaweed::start(data.0.path()).await.unwrap();
+    let flags = ["--grace=1s", "--purge-within=8s"];
+    let cluster = Cluster::start_on(Some(server.bucket()), 1, &flags).await;
+    let (client, mut table) = (cluster.client(0), Table::new("docs.versions", 4));
+    table.upsert(&client, 0..10, 1).await;
+    table.until_indexed(&client).await;
+    let delete = async || client.send("DELETE", "/v2/namespaces/docs.versions", "").await;
+    settled(delete).await.ok().unwrap();
+    cluster.node(0).kill().await;
+    let store = store(&server.bucket());
+    let is_gone = async || {
+        store.list("namespaces/docs.versions/segments/", None, 1).await.unwrap().is_empty()
+    };
+    cluster.node(0).start().await.unwrap();
+    until_true("its segment is gone", is_gone).await;
+}
+
+#[tokio::test]
 #[ignore = "needs Azurite; `scripts/test rust` installs it and runs this"]
 async fn a_cluster_on_azurite_indexes_fails_over_and_survives_losing_its_disks() {
     let data = Folder::new();

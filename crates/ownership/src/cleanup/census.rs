@@ -14,7 +14,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_bucket::{Listed, parse_upload_note};
+use freshet_bucket::{Listed, may_be_hidden, parse_upload_note};
 use freshet_cluster::{Role, View};
 use freshet_model::{Error, Name};
 use freshet_namespace::Context;
@@ -30,6 +30,8 @@ use freshet_storage::retention::marker::watch_period;
 use freshet_storage::retention::purging::AT_ONCE;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
+
+use crate::cleanup::sweep::Sweeper;
 
 /// Each page of heads marks out a span of the namespaces. This many list 20,000 objects a second.
 const CONCURRENT_SPANS: usize = 32;
@@ -57,22 +59,26 @@ struct Findings {
     seen: u32,
     clean: Vec<u64>,
     has_failures: bool,
+    /// The names that have markers, and whose folder the store has left out.
+    hidden: Vec<Name>,
 }
 
 struct Census {
     reads: Semaphore,
     context: Arc<Context>,
+    sweeper: Arc<Sweeper>,
     /// A hash of each namespace that had no stray at the last census. While its objects and the size of
     /// its head stay the same, the head is not read again.
     clean: BTreeSet<u64>,
 }
 
-pub(crate) async fn run(context: Arc<Context>) {
+pub(crate) async fn run(context: Arc<Context>, sweeper: Arc<Sweeper>) {
     let (host, settings) = (&context.host, &context.settings);
     let period = watch_period(settings.collect_within());
     let mut census = Census {
         reads: Semaphore::new(CONCURRENT_READS),
         context: context.clone(),
+        sweeper,
         clean: BTreeSet::new(),
     };
     let (mut due, mut forgotten_at) = (host.now() + period, host.now());
@@ -110,6 +116,7 @@ impl Census {
         metrics::gauge!("freshet_census_milliseconds").set(took.as_millis() as f64);
         metrics::gauge!("freshet_census_namespaces")
             .set(found.iter().map(|it| it.seen).sum::<u32>());
+        self.sweeper.take_on_hidden(found.iter().flat_map(|it| &it.hidden).cloned().collect());
         let is_complete = found.iter().all(|it| !it.has_failures);
         self.clean = found.into_iter().flat_map(|it| it.clean).collect();
         Ok(is_complete)
@@ -125,7 +132,14 @@ impl Census {
         let head_sizes = BTreeMap::from_iter(heads.into_iter().map(|head| (head.key, head.bytes)));
         let mut pages = pages(&self.context.bucket, paths::NAMESPACES, after, until);
         let (mut listed, mut found) = (BTreeMap::new(), Findings::default());
+        let names =
+            head_sizes.keys().filter_map(|it| Name::new(it.strip_prefix(paths::HEADS)?).ok());
+        let mut unseen = BTreeSet::from_iter(names.filter(|it| may_be_hidden(&paths::prefix(it))));
         while let Some(page) = pages.try_next().await? {
+            let shown = page.iter().filter(|it| may_be_hidden(&it.key));
+            shown
+                .filter_map(|it| paths::namespace_of(&it.key))
+                .for_each(|it| _ = unseen.remove(&it));
             page.iter().for_each(|object| add(&mut listed, object));
             // The next page may have more of the last namespace.
             let unfinished = page.get(PAGE_KEYS - 1).and_then(|it| paths::namespace_of(&it.key));
@@ -144,7 +158,15 @@ impl Census {
                 }
             }
         }
-        Ok(found)
+        let marked = stream::iter(unseen).map(|name| self.if_marked(name));
+        let marked: Vec<_> = marked.buffer_unordered(READS_PER_SPAN).try_collect().await?;
+        Ok(Findings { hidden: marked.into_iter().flatten().collect(), ..found })
+    }
+
+    async fn if_marked(&self, name: Name) -> Result<Option<Name>, Error> {
+        let _turn = self.reads.acquire().await;
+        let markers = list_all(&self.context.bucket, &paths::markers_of(&name)).await?;
+        Ok((!markers.is_empty()).then_some(name))
     }
 
     /// Leaves a reminder if the namespace may have a stray, and gives its hash if it has none.
@@ -196,7 +218,7 @@ impl Census {
 
     /// Whether a sweep would visit the namespace if its owner died now.
     async fn has_marker(&self, name: &Name) -> Result<bool, Error> {
-        let listed = list_all(&self.context.bucket, &format!("{}{name}/", paths::MARKERS)).await?;
+        let listed = list_all(&self.context.bucket, &paths::markers_of(name)).await?;
         let mut markers = listed.iter().filter_map(|it| Marker::parse(&it.key));
         Ok(markers.any(|(_, marker)| marker.due.is_none()))
     }

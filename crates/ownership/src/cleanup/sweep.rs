@@ -14,6 +14,7 @@
 //! sweep that takes long is cut short and begun again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,10 +29,10 @@ use freshet_storage::paths::{self, Marker};
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::watch_period;
 use freshet_storage::retention::purging::wait_ms;
-use futures::future::ready;
+use futures::future::{ready, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::peer::{self, Message};
 use crate::registry::Registry;
@@ -67,11 +68,15 @@ pub(crate) struct Sweeper {
     /// When this node first visited each marker. Every sweep drops those that have left the bucket,
     /// which bounds the table. Losing it costs one more visit.
     first_visits: Mutex<BTreeMap<ObjectId, Instant>>,
+    /// What the census has found to be [hidden](freshet_bucket::may_be_hidden). All of it falls to this node.
+    hidden: Mutex<BTreeSet<Name>>,
+    found_hidden: Notify,
 }
 
 impl Sweeper {
     pub fn new(registry: Arc<Registry>) -> Arc<Self> {
-        Arc::new(Self { registry, first_visits: Mutex::default() })
+        let (first_visits, hidden, found_hidden) = Default::default();
+        Arc::new(Self { registry, first_visits, hidden, found_hidden })
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -85,7 +90,8 @@ impl Sweeper {
                     while roster.changed().await.is_ok() && !roster.borrow().roster.has_lost_nodes {
                     }
                 };
-                let _ = host.timeout(settings.collect_within() / 4, lost_node).await;
+                let (lost_node, found) = (pin!(lost_node), pin!(self.found_hidden.notified()));
+                let _ = host.timeout(settings.collect_within() / 4, select(lost_node, found)).await;
             }
             // The lost node's last requests land or lapse meanwhile, and a burst of changes passes.
             host.sleep(settings.grace.max(MIN_PAUSE)).await;
@@ -116,21 +122,19 @@ impl Sweeper {
     /// Also whether those are all.
     async fn list_namespaces(&self) -> Result<(Vec<(Name, Vec<Marker>)>, bool), Error> {
         let (registry, context) = (&self.registry, &self.registry.context);
-        let mut pages = pages(&context.bucket, paths::MARKERS, None, None);
+        let mut folders = vec![paths::MARKERS.to_owned()];
+        folders.extend(self.hidden.lock().iter().map(paths::markers_of));
+        let listings =
+            Vec::from_iter(folders.iter().map(|it| pages(&context.bucket, it, None, None)));
+        let mut pages = stream::iter(listings).flatten();
         let (mut markers, mut known, mut is_all) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), true);
         while let Some(page) = pages.try_next().await? {
-            // A reminder that is further ahead than any purge's wait may have been set by another clock, or
-            // under a longer `purge_within`, so it is visited now. If it is for receipts, that saves their age.
-            let now = context.host.wall_time();
-            let ahead =
-                now.saturating_add(1)..=now.saturating_add(wait_ms(context.settings.purge_within));
             for (name, marker) in page.iter().filter_map(|it| Marker::parse(&it.key)) {
                 let was_visited = self.first_visits.lock().contains_key(&marker.id);
                 if was_visited || registry.sweep_order.lock().knows(&name, marker.id) {
                     known.push((name.clone(), marker));
                 }
-                let can_wait = marker.due.is_some_and(|due| ahead.contains(&due));
-                if !can_wait && (registry.holds(&name) || self.is_preferred(&name)) {
+                if !self.can_wait(marker) && (registry.holds(&name) || self.falls_to_us(&name)) {
                     markers.entry(name).or_default().push(marker);
                 }
             }
@@ -143,6 +147,23 @@ impl Sweeper {
         self.first_visits.lock().retain(|marker, _| present.contains(marker));
         registry.sweep_order.lock().keep_only(&known);
         Ok((self.by_urgency(markers), is_all))
+    }
+
+    /// A reminder that is further ahead than any purge's wait may have been set by another clock, or
+    /// under a longer `purge_within`, so it is visited now. If it is for receipts, that saves their age.
+    fn can_wait(&self, marker: Marker) -> bool {
+        let Context { host, settings, .. } = &*self.registry.context;
+        let now = host.wall_time();
+        let ahead = now.saturating_add(1)..=now.saturating_add(wait_ms(settings.purge_within));
+        marker.due.is_some_and(|due| ahead.contains(&due))
+    }
+
+    /// Has this node's sweeps list these names one by one, since the store leaves them out of other listings.
+    pub fn take_on_hidden(&self, names: BTreeSet<Name>) {
+        let before = std::mem::replace(&mut *self.hidden.lock(), names.clone());
+        if !names.is_subset(&before) {
+            self.found_hidden.notify_one();
+        }
     }
 
     fn by_urgency(&self, markers: BTreeMap<Name, Vec<Marker>>) -> Vec<(Name, Vec<Marker>)> {
@@ -158,15 +179,16 @@ impl Sweeper {
         namespaces.iter().filter(|(name, it)| order.rank(name, it, now).0 == Urgency::Due).count()
     }
 
-    fn is_preferred(&self, name: &Name) -> bool {
+    fn falls_to_us(&self, name: &Name) -> bool {
         let view = self.registry.context.cluster.view();
         view.preferred(name).is_some_and(|node| Some(node.incarnation) == view.me)
+            || self.hidden.lock().contains(name)
     }
 
     /// Visits the namespace, or has its owner do so. False if that failed.
     async fn visit_anywhere(&self, name: Name, markers: Vec<Marker>) -> bool {
         let context = &self.registry.context;
-        let is_done = match self.visit(&name, markers.clone(), self.is_preferred(&name)).await {
+        let is_done = match self.visit(&name, markers.clone(), self.falls_to_us(&name)).await {
             // A damaged head needs an operator.
             Ok(()) | Err(Failure::Error(Error::Damaged(_))) => true,
             // The head may name a node that has given the namespace up. No other can claim it,
@@ -189,7 +211,7 @@ impl Sweeper {
         mut markers: Vec<Marker>,
         may_claim: bool,
     ) -> Result<(), Failure> {
-        let Self { registry, first_visits } = self;
+        let Self { registry, first_visits, .. } = self;
         let context = &registry.context;
         let (host, period) = (&context.host, watch_period(context.settings.collect_within()));
         if let Some(owned) = registry.serving(name) {

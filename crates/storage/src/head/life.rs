@@ -66,14 +66,9 @@ impl Head {
         self.properties = Properties { held_stamp, ..filling.properties };
         self.pinned_replicas = filling.pinned_replicas;
         self.restored_from = filling.restored_from;
-        let request = self.purging.request.take();
-        self.purging = Purging {
-            within: purge_within,
-            hidden_since,
-            tombstones_since,
-            request,
-            asked_at: None,
-        };
+        let Purging { request, asked_at, .. } = std::mem::take(&mut self.purging);
+        self.purging =
+            Purging { within: purge_within, hidden_since, tombstones_since, request, asked_at };
     }
 
     /// Deletes the namespace, as the change with this commit `stamp`. The position must be past its log.
@@ -88,7 +83,8 @@ impl Head {
         (self.contents, self.checkpoint, self.erasure, self.size) = (None, None, None, None);
         // A purge that is running may have looked at the segments or for garbage already, so it begins again.
         let request = self.purging.request.as_ref().map(|_| PurgeRequest::Index(self.position));
-        self.purging = Purging { request, ..Purging::default() };
+        let asked_at = self.purging.asked_at.filter(|_| request.is_some());
+        self.purging = Purging { request, asked_at, ..Purging::default() };
         self.pinned_replicas = 0;
         self.effort_hint = None;
         self.properties = Properties::default();

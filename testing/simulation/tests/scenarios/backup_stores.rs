@@ -442,3 +442,31 @@ fn a_purge_outlasts_the_late_upload_of_a_killed_restore() {
         },
     );
 }
+
+#[test]
+fn a_purge_outlasts_the_late_upload_of_a_restore_that_was_run_again() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let (storage, sent) = (&client.fleet.world.storage, std::sync::OnceLock::new());
+            let restore = restore_with_a_pause(client, async |segment| {
+                sleep(ms(1_000)).await;
+                sent.set((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
+                storage.overwrite(segment, None);
+                sleep(HOUR).await;
+            });
+            assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
+            restore_with_a_pause(client, async |_| {}).await;
+            for operation in [Operation::Delete, Operation::Purge] {
+                client.attempt(0, "restored", &operation, None, CALM_PATIENCE).await;
+            }
+            sleep(ms(20_000)).await;
+            let (segment, body) = sent.into_inner().unwrap();
+            storage.overwrite(&segment, Some(body));
+            assert_eq!(super::erasure::purge_status(client, "restored").await["is_purging"], true);
+            sleep(ms(40_000)).await;
+            assert!(storage.read(&segment).is_none());
+        },
+    );
+}

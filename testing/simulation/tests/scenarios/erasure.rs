@@ -271,3 +271,28 @@ fn a_purge_ends_though_its_owner_keeps_being_restarted() {
         },
     );
 }
+
+#[test]
+fn a_purge_ends_under_restarts_though_its_name_is_deleted_and_used_again() {
+    tell(
+        |plan| (plan.nodes, plan.settings.retention) = (1, Some(Duration::ZERO)),
+        async |client| {
+            create(client).await;
+            // A purge would wait for the write's receipt.
+            sleep(10 * MINUTE).await;
+            for round in 0..6 {
+                client.fleet.kill(0);
+                client.fleet.start(0);
+                client.fleet.settle().await;
+                if round == 0 {
+                    succeed(client, 0, Operation::Purge).await;
+                    succeed(client, 0, Operation::Delete).await;
+                    succeed(client, 0, upsert(client, [1], 0)).await;
+                }
+                purge_status(client, NAME).await;
+                sleep(ms(20_000)).await;
+            }
+            assert_eq!(purge_status(client, NAME).await["is_purging"], false);
+        },
+    );
+}

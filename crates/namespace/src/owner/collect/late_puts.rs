@@ -14,7 +14,7 @@ use freshet_model::Error;
 use freshet_storage::errors::unavailable;
 use freshet_storage::list::list_all;
 use freshet_storage::log::seal;
-use freshet_storage::paths::{MARKERS, Marker, Part};
+use freshet_storage::paths::{Marker, Part, markers_of};
 use freshet_storage::position::Position;
 use freshet_storage::retention::marker::watch_period;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -96,7 +96,7 @@ impl Collector {
 
     async fn markers_of_doubt(&self) -> Result<BTreeSet<ObjectId>, Error> {
         let Tenure { context, name, .. } = &*self.tenure;
-        let listed = list_all(&context.bucket, &format!("{MARKERS}{name}/")).await?;
+        let listed = list_all(&context.bucket, &markers_of(name)).await?;
         let markers = listed.iter().filter_map(|it| Marker::parse(&it.key));
         let ids = markers.filter(|(_, it)| it.due.is_none()).map(|(_, it)| it.id);
         Ok(&BTreeSet::from_iter(ids) - &self.markers_accounted_for())

@@ -321,6 +321,10 @@ async fn swap(
             let stamp =
                 head.deleted_at.filter(|_| is_repeat).unwrap_or_else(|| sequencer.stamp(now));
             replacement.install(&mut head, stamp, tenure.context.bucket.time_of_day())?;
+            // A purge that is running now covers these rows too, and so must wait for their late PUTs.
+            if is_deletion && !is_repeat && head.purging.request.is_some() {
+                head.purging.asked_at = date_of_purge(&tenure.context);
+            }
             if !is_deletion && replacement.undoes.is_none() && counts_copies(&tenure.context) {
                 head.last_copy = Some(head.generation);
             }
