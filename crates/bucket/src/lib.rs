@@ -36,7 +36,7 @@ mod withheld;
 
 pub use attempts::Unreachable;
 pub use bucket::{Bucket, LARGE_PUT_BYTES, PART_BYTES};
-pub use cloud::{BadSettings, CloudStore};
+pub use cloud::{BadSettings, CloudStore, may_be_hidden};
 pub use doubt::Doubt;
 pub use encryption::{CANARIES, NAMESPACES};
 pub use folder_store::{FolderStore, is_partial_file};
@@ -46,6 +46,6 @@ pub use link::{CONCURRENT_LARGE_PUTS, read_cost};
 pub use memory_store::MemoryStore;
 pub use probe::ProbeError;
 pub use settle::{Created, Swapped};
-pub use store::{Listed, Object, Precondition, Progress, Store, StoreError, Tag};
+pub use store::{Listed, Object, OldVersions, Precondition, Progress, Store, StoreError, Tag};
 pub use trial::Trial;
 pub use upload_note::parse_upload_note;
