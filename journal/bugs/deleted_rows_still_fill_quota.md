@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** broken promise
-- **Test:** `deleting_the_largest_rows_makes_room_under_a_quota` and `a_large_row_that_is_deleted_is_not_billed` in `crates/freshet/tests/cluster/key_lifecycle.rs`
-- **Left:** Bills and `approx_logical_bytes` still take a deleted row to be of the mean size until its segment is rewritten, unless a quota has had it weighed.
+- **Test:** `deleting_the_largest_rows_makes_room_under_a_quota`, `a_row_that_is_deleted_before_it_is_indexed_is_not_billed` and `a_large_row_that_is_deleted_is_not_billed` in `crates/freshet/tests/cluster/key_lifecycle.rs`
+- **Left:** Bills and `approx_logical_bytes` still take an indexed row that was deleted to be of the mean size until its segment is rewritten, unless a quota has had it weighed.
 
 ## How it showed
 
@@ -22,8 +22,23 @@ remembers what has been weighed, so a row is read once. One write spends at most
 At first it did so only before a refusal. A tester of the fix then got past a quota by deleting small rows
 (small_deletes_lift_quota).
 
-Exact bills need that for every overwrite, which would read each replaced row from the bucket, or a new column in segments.
+Unindexed rows are counted exactly, since they are in memory.
+
+## What was tried for bills
+
+Each query weighed its snapshot before it replied. That passed `a_large_row_that_is_deleted_is_not_billed`. But weights are only in a node's memory, so each opening reads the hidden rows again.
+A namespace had 40,000 rows, of which every twentieth was large and deleted. Its first query after a restart, for one row, gave this in one run of a test build, with 50 ms to the bucket:
+
+| | Billed | Read from the bucket | Time |
+|---|---|---|---|
+| By the mean | 73.6 MB | 0.7 MB | 0.6 s |
+| Weighed | 57.5 MB | 77.5 MB | 1.5 s |
+
+So a cold query read the whole namespace. For a large one that outlasts any deadline, and with a time limit the bill is an estimate again. It was taken out.
+
+The sizes of blocks are known without a read, but a block has 256 KiB of rows, so they too give only an estimate. That was not built.
+Exact bills need the weights to be stored, in segments or checkpoints, which is a change of format.
 
 ## Cost
 
-Only writes near their quota pay: one read of each hidden row, and a pass over the unindexed ones.
+Only writes near their quota pay: one read of each hidden row.
