@@ -2,7 +2,7 @@
 
 Testers of `f7ab0146` found 45 bugs in backups, keys, tenants and the audit log. Many of their tests were written with the fix, and so had never been seen to fail.
 
-A throwaway patch on `1bd9b7dc` put a switch at the heart of each fix, which an environment variable turned off. Each test then ran with its switch off, and with none off.
+Throwaway patches, on `1bd9b7dc` and just after, put a switch at the heart of each fix, which an environment variable turned off. Each test then ran with its switch off, and with none off.
 All passed with none off. A switch imitates the old code, and covers only the part of a fix that the table names. A semicolon separates switches that were tried one by one.
 
 Four tests passed without a fix, or without half of one. Each of those bugs now has a further test, which fails.
@@ -39,7 +39,7 @@ Four tests passed without a fix, or without half of one. Each of those bugs now 
 | [gap_revives_revoked_key](bugs/gap_revives_revoked_key.md) | `no_gap_in_a_key_file_revives_a_revoked_key` | A revoked entry's checksum | Fails |
 | [tools_key_becomes_admin_key](bugs/tools_key_becomes_admin_key.md) | `a_clients_key_in_the_environment_does_not_become_the_admins` | The refusal beside a key file | Fails |
 | [prefix_search_reads_holds](bugs/prefix_search_reads_holds.md) | `a_prefix_leaves_out_legal_holds_but_not_what_is_merely_read_only` | Skipping a hold | Fails |
-| [revocation_is_missed](bugs/revocation_is_missed.md) | `a_revocation_is_noticed_though_the_store_does_not_mention_a_key` | The comparison of reads, and the rule of 30 s | Fails |
+| [revocation_is_missed](bugs/revocation_is_missed.md) | `a_revocation_is_noticed_though_the_store_does_not_mention_a_key` | The comparison of reads, and the rules for failures of any kind | Fails |
 | [prefix_opens_at_restart](bugs/prefix_opens_at_restart.md) | `a_deleted_entrys_prefix_passes_to_another_tenant_only_on_purpose_even_after_a_restart` | Learning the saved prefixes | Fails |
 | [revoked_key_leaves_prefix_open](bugs/revoked_key_leaves_prefix_open.md) | `no_key_opens_another_tenants_prefix_to_the_other_keys_of_its_name` | Any entry of a tenant opens a prefix again | Fails |
 | [revoked_prefix_is_given_away](bugs/revoked_prefix_is_given_away.md) | `a_revoked_tenants_prefix_is_refused_to_another_tenant` | `inherited_from` | Fails |

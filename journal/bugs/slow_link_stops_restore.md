@@ -19,4 +19,4 @@ It is paced like any other of a command's PUTs, and a part's last try has five m
 
 ## What it costs
 
-A large segment is uploaded alone unless the link carries more within two seconds. That was not measured. On a slow link the first parts are sent up to three times.
+A large segment is uploaded alone unless the link carries more within two seconds. That was not measured. It left [parts that were sent three times](slow_link_restarts_upload.md).

@@ -78,12 +78,18 @@ pub enum StoreError {
 pub struct Progress {
     size_bytes: AtomicU64,
     received_bytes: AtomicU64,
+    /// Whether the caller paces its transfers, so that a slow part of one is not to be sent again.
+    pub(crate) is_paced: bool,
 }
 
 impl Progress {
     /// For a body that is expected to have this size.
     pub fn of_size(bytes: u64) -> Self {
-        Self { size_bytes: bytes.into(), received_bytes: 0.into() }
+        Self { size_bytes: bytes.into(), ..Self::default() }
+    }
+
+    pub(crate) fn paced() -> Self {
+        Self { is_paced: true, ..Self::default() }
     }
 
     /// Notes the size of the reply's body.

@@ -62,9 +62,11 @@ impl Upload {
         max_in_flight: usize,
         progress: &Progress,
     ) -> Result<Vec<PartId>, StoreError> {
+        // A try that is given up goes on filling the link.
+        let limits = if progress.is_paced { [PART_LIMITS[2]; 3] } else { PART_LIMITS };
         let send = |index, part: Bytes, among: usize| async move {
             let (began, bytes) = (Instant::now(), part.len() as u64);
-            let id = self.put_part(index, part).await?;
+            let id = self.put_part(index, part, limits).await?;
             progress.advance(bytes);
             let affordable = among as f64 * TARGET_PART_TIME.div_duration_f64(began.elapsed());
             Ok::<_, StoreError>((index, id, affordable as usize))
@@ -87,9 +89,14 @@ impl Upload {
         Ok(sent.into_iter().map(|(_, id)| id).collect())
     }
 
-    async fn put_part(&self, index: usize, part: Bytes) -> Result<PartId, StoreError> {
+    async fn put_part(
+        &self,
+        index: usize,
+        part: Bytes,
+        limits: [Duration; 3],
+    ) -> Result<PartId, StoreError> {
         let mut failure = failed(NO_REPLY);
-        for limit in PART_LIMITS {
+        for limit in limits {
             let put = self.client.put_part(&self.path, &self.id, index, part.clone().into());
             match tokio::time::timeout(limit, put).await {
                 Ok(Ok(part)) => return Ok(part),

@@ -475,6 +475,28 @@ async fn a_large_segment_is_restored_over_a_slow_link() {
 }
 
 #[tokio::test]
+async fn a_restore_sends_no_part_twice_over_a_slow_link() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let (client, archive) = (cluster.client(0), folder.0.path().display());
+    let mut table = Table::new("cases", 2048);
+    table.upsert(&client, 0..4200, 1).await;
+    table.until_indexed(&client).await;
+    tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    let slow = Profile { link_mb_s: Some(2.5), ..Profile::default() };
+    let faults = Faults { clients: [("tool".into(), slow)].into(), ..Faults::default() };
+    cluster.set_faults(&faults).await.unwrap();
+    let puts =
+        async || cluster.stats().await.unwrap().all.of(freshet_emulator::KeyKind::Segments).put;
+    let before = puts().await;
+    tool(&cluster, &format!("restore --from {archive} cases --as back")).await.ok();
+    let sent = puts().await - before;
+    let stored: u64 = cluster.objects("namespaces/back/segments/").await.unwrap().values().sum();
+    assert!(stored >= freshet_bucket::LARGE_PUT_BYTES as u64);
+    // Beside its parts, an upload has a beginning, a note and an end.
+    assert!(sent <= stored.div_ceil(8 << 20) + 3, "it sent {sent} PUTs for {stored} bytes");
+}
+
+#[tokio::test]
 async fn a_restore_fails_for_a_drills_copy_that_has_changed_since() {
     let ((lost, standby), folder) = (tokio::join!(start(1), start(1)), Folder::new());
     let (client, archive) = (standby.client(0), folder.0.path().display());
