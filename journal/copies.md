@@ -78,3 +78,11 @@ Two seeds in 20,000 then found a real bug, from the same sharing. A namespace th
 joined a slow read that knew only the old key, and got a 500. We had checked that the cache keeps several keys for a segment, and missed that a read takes its list once.
 
 The stories in `copies.rs` can fail: three do if holds are not renewed, one if they are renewed only with the first owner, and one if an abandoned copy never expires.
+
+## Two leads that were read, but not reproduced
+
+A fetch that must wait for its turn first has the source record the copy. If it is the duplicate of a finished copy, and the destination is empty again, only silence ends that record.
+So a source that is deleted meanwhile is kept for up to five minutes, as for any abandoned copy.
+
+A resend that is held to an earlier life of its source gets a 404 once neither side has that snapshot. That is true of a source which was deleted during the call.
+But one that was emptied and then filled by a copy never was absent, and keeps nothing for a resend. No rows are copied, but the status should be the 400 for a source that was replaced.

@@ -35,3 +35,11 @@ a PUT even if nothing changes, and a head even for a name that does not exist.
 The first fix [probed the connection](../deferrals-and-probes.md) of a repeat. That passes for a proxy's connection, and for a live client's resend.
 
 A draft applied a repeat again if nothing else had changed. Seed 16 showed a batch whose second run deleted the rows that its first had patched.
+
+## A check that conflicts with this
+
+An earlier tester's check of the SDKs, `sdk_repeats.py`, fails in one of its four cases. A client with no header upserts a row, an SDK deletes the namespace, and the first client sends the very same bytes again.
+The check wants that applied, and it gets the 409. But those are the requests of this bug, in which the third is a late duplicate that brings a deleted row back.
+The connection is open in both, if the duplicate is a live client's resend or a relay has held it. So no node can pass that case and keep the row deleted.
+
+What the case is meant to show does hold: the deletion's resend spares the new namespace. All four cases pass with the Python SDK if the second upsert has another value.

@@ -25,7 +25,7 @@ use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::saved_receipts::has_outline;
 use crate::owner::tenure::Tenure;
 use crate::receipts::digesting::{HeldTraces, Records};
-use crate::receipts::identity::{Identity, KeyOrigin};
+use crate::receipts::identity::Identity;
 use crate::state::State;
 
 /// Digests are merged up to this size, which is 8 MiB.
@@ -170,7 +170,7 @@ pub(crate) async fn find_earlier(
     if hashes.is_empty() {
         return Ok(None);
     }
-    if matches!(identity, Identity::Keyed { origin: KeyOrigin::Client, .. }) {
+    if identity.has_own_key() {
         tenure.digesting.has_seen_keys.store(true, Relaxed);
     }
     let if_lost = identity.may_be_old().then_some(Effect::UNKNOWN);

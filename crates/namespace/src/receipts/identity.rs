@@ -80,6 +80,11 @@ impl Identity {
         }
     }
 
+    /// Whether its client chose that key.
+    pub(crate) fn has_own_key(self) -> bool {
+        matches!(self, Self::Keyed { origin: KeyOrigin::Client, .. })
+    }
+
     /// What stands for that key in a head, where its own hash must not be.
     pub fn stored_key(self) -> Option<u128> {
         self.key_of_whole_call().map(|key| alias(key).0)

@@ -45,8 +45,7 @@ pub(crate) fn issue(identity: Identity, presence: Option<Presence>, now: Age) ->
         _ => return None,
     };
     // Even a first attempt is looked up by its key, so a digest must keep this whatever its count.
-    let has_own_key = matches!(identity, Identity::Keyed { origin: KeyOrigin::Client, .. });
-    let effect = has_own_key.then_some(Effect::NOTHING);
+    let effect = identity.has_own_key().then_some(Effect::NOTHING);
     Some(Receipt { issued: now, kind: Kind::Numbered { request, retry_count, effect } })
 }
 

@@ -138,3 +138,21 @@ fn a_new_key_is_served_after_a_deletion_under_a_revoked_key() {
         },
     );
 }
+
+#[test]
+fn a_key_whose_answer_is_hidden_by_a_revocation_gets_no_404_in_its_place() {
+    for (id, first) in [(json!(2), 200), (json!("of another type"), 400)] {
+        tell(
+            |plan| (plan.nodes, plan.indexers) = (1, 0),
+            async |client| {
+                let write = json!({"upsert_rows": [{"id": id}], "create_namespace": false});
+                assert_eq!(put(client, &[], 1).await, 200);
+                assert_eq!(post(client, &[KEY], write.clone()).await, first);
+                set_revoked(client, true).await;
+                apply(client, &Operation::Delete, 0).await;
+                assert_eq!(post(client, &[KEY], write).await, 503);
+                set_revoked(client, false).await;
+            },
+        );
+    }
+}

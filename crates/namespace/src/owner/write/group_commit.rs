@@ -327,9 +327,10 @@ impl GroupCommit {
             }
         };
         submission.ticket.note_unchanged();
+        let has_own_key = submission.identity.has_own_key();
         let answer = match unchanged {
-            // That is true whichever attempt deleted it, and nothing is left of any other change.
-            Err(Error::NotFound(name)) if name == self.tenure.name.as_str() => {
+            // That is true whichever attempt deleted it. But a key is owed its first answer, or none.
+            Err(Error::NotFound(name)) if name == self.tenure.name.as_str() && !has_own_key => {
                 Err(Error::NotFound(name))
             }
             answer => verdict.qualify(answer),
