@@ -21,7 +21,7 @@ Whoever ran the first four had written none of the product. Memory is the oldest
 | `b46d99c1` | 60 | 209 | 403,766 | 102, 109, 113 | **Failed,** on markers (1,495 to 2,012) and receipts (2,022 to 2,532) |
 
 A developer ran those from `046e20e0` on, on a busy machine. In that of `b46d99c1`, both counts rose for 15 minutes from when a full test run began beside it, and no further.
-Deletions came no faster, and the cause was not traced. So no hour has passed since `8d20faed`.
+Deletions came no faster. [The likely cause](#markers-and-receipts) was found later. So no hour has passed since `8d20faed`.
 
 **The slow rise of memory seems to be the allocator's.** A build of `c9951314` was soaked for 28 minutes under jemalloc's heap profiler. Two nodes' live bytes stayed between 48 and 64 MB with no trend, and their
 resident memory at about 75 MB, where mimalloc's went from 104 to 118. Small nodes' threads now give their pages up sooner. That lowers the level by 5 to 10 MB, but does not end the rise.
@@ -69,3 +69,20 @@ At the soak's two deletions a second the markers stay at about 1,700, so its own
 
 A debug build with [faster sweeps](bugs/sweeps_fall_behind.md) ran for 30 minutes with no faults, at about 40 new names a second. Its memory was 158, 167 and 168 MB, and another node's 128, 153 and 145.
 **It failed** by the soak's rules, since markers and receipts kept growing. It failed on the log's objects and on a pool too.
+
+## Markers and receipts
+
+A watcher listed the bucket every 20 s, and timed each name's receipts. The machine was very busy. [The fix](bugs/sweeps_fall_behind.md) ran as a debug build, and its soak lacked the last changes to the order and number of visits.
+
+| Run | Minutes | Receipts' life in seconds: median, 90%, 99% | Markers, by thirds | Receipts | By the soak's rules |
+|---|--:|---|---|---|---|
+| The soak of `1bd9b7dc` | 35 | 343, 756, 1,032 | 1,731, 1,778, 1,628 | 2,170, 2,380, 2,309 | Stopped once it had shown the cause |
+| The soak, with the fix | 42 | 332, 391, 499 | 662, 597, 568 | 1,523, 1,466, 1,462 | **Failed,** on a pool's lowest level: 6, 21, 27 |
+| `fast_churn.py`, with the fix | 30 | 334, 378, 410 | 14,249, 13,736, 13,965 | 12,896, 12,351, 13,151 | **Failed,** on the second node's threads (40, 59, 59) and memory (95, 141, 144 MB) |
+
+Neither was repeated, and neither left rows behind.
+
+The pool's 6 was one sample, taken while the bucket was dropping replies, which closes connections. So that rule can fail by chance.
+
+The second node's threads and memory rose together, in one step. The new threads were the kernel's workers for io_uring, about one for each reader of the cache disk, which was on tmpfs.
+So it had probably just begun to serve a namespace that does not fit its memory. That was not shown.
