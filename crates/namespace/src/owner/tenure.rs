@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_bucket::Swapped;
-use freshet_cluster::{FORMAT_6, Incarnation};
+use freshet_cluster::{FORMAT_6, FORMAT_7, Incarnation};
 use freshet_host::{Instant, Share};
 use freshet_model::{Encryption, Error, Name};
 use freshet_storage::age::{Age, AgeClock};
@@ -111,7 +111,7 @@ impl Tenure {
         let now = context.host.now();
         // A head that was handed over has not been read from the bucket.
         saved.head.convert_spares();
-        let (age, inherited_expiry) = inherit_age(&context, &saved.head, state, now);
+        let (age, inherited_expiry) = inherit_age(&context, &mut saved.head, state, now);
         let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
         let mirrored_end = Some(end)
             .filter(|it| state.documents.existing().is_ok() && saved.head.mirrors(it.epoch));
@@ -442,8 +442,11 @@ impl Tenure {
 /// The age with which a tenure begins `now`, and its [`Tenure::inherited_expiry`].
 ///
 /// The age takes in the time for which this node has known the head's receipts, so that no restart loses that.
-fn inherit_age(context: &Context, head: &Head, state: &State, now: Instant) -> (Age, Instant) {
+fn inherit_age(context: &Context, head: &mut Head, state: &State, now: Instant) -> (Age, Instant) {
     let saved = state.tail_receipts().map(|receipt| receipt.issued).fold(head.age, Ord::max);
+    if context.cluster.view().roster.is_on(FORMAT_7) {
+        head.skip_to_age(saved);
+    }
     let known = context.inherited_receipts.clock(head, AgeClock::resume(saved, now));
     // Whatever else is dated by the age may be newer than those receipts, and would end early.
     let dates_only_receipts = state.documents.existing().is_ok()

@@ -374,6 +374,33 @@ fn abandoned_copies_keep_no_deleted_sources_rows_among_the_destinations_objects(
     );
 }
 
+/// The same where an attempt waits for sponsors, and not for the roster.
+#[test]
+fn abandoned_copies_keep_no_deleted_sources_rows_on_a_node_that_has_sponsors() {
+    tell(
+        |plan| {
+            plan.settings.purge_within = ms(300_000);
+            (plan.lease, plan.sponsors) = (Duration::ZERO, 3);
+        },
+        async |client| {
+            let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
+            client.perform(NAME, Operation::Delete).await;
+            drop(stall);
+            let world = &client.fleet.world;
+            let deadline =
+                world.now() + freshet_simulation::purge_deadline(&client.fleet.plan.settings);
+            while world.now() < deadline {
+                sleep(ms(20_000)).await;
+                let _delay = world.sever(Place::Process(stalled.node), Place::Processes);
+                stalled.attempt(Some(KEY), ms(50)).await;
+            }
+            assert!(client.fleet.cluster(stalled.node).unwrap().has_sponsors());
+            assert_eq!(stalled.read().await, Answer::Absent, "no attempt was waited for");
+            assert_eq!(with_mark(client, "", b""), [""; 0]);
+        },
+    );
+}
+
 /// They are more than the source's head can record at once.
 #[test]
 fn a_burst_of_branches_of_one_source_all_succeed_and_share_the_looks_at_their_heads() {
@@ -523,5 +550,24 @@ fn a_copy_that_ends_with_a_424_leaves_no_deleted_source_for_the_next() {
             200
         );
         assert_eq!(post(&name, serde_json::json!({"branch_from_namespace": NAME})).await, 404);
+    });
+}
+
+#[test]
+fn two_different_copies_that_are_both_refused_leave_no_deleted_source_for_the_next() {
+    tell(adjust, async |client| {
+        let (copy, stall) = Stalled::begin(client, None).await;
+        let post = |body| {
+            client.status_of(copy.node, "POST", format!("/v2/namespaces/{}", copy.name), body)
+        };
+        drop(stall);
+        client.insist(KEY + 1, &copy.name, &upsert(client, [1], 0)).await;
+        assert_eq!(post(serde_json::json!({"branch_from_namespace": NAME})).await, 400);
+        assert_eq!(copy.attempt(None, CALM_PATIENCE).await, Attempt::Answered(Answer::Occupied));
+        client.insist(KEY + 2, &copy.name, &remove(1)).await;
+        client.perform(NAME, Operation::Delete).await;
+        // It asks for what the first did, in other bytes.
+        let next = serde_json::json!({"copy_from_namespace": {"source_namespace": NAME}});
+        assert_eq!(post(next).await, 404);
     });
 }

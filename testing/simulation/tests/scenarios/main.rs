@@ -37,6 +37,7 @@ mod marooned;
 
 mod lookups;
 mod moves;
+mod old_rosters;
 mod other_stores;
 mod overloads;
 mod parts;
@@ -49,6 +50,7 @@ mod receipts;
 mod regressions;
 mod repeats;
 mod resends;
+mod revoked_twins;
 mod roll_calls;
 mod same_bytes;
 mod spreading;

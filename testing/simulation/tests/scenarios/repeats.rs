@@ -195,6 +195,54 @@ fn behind_a_proxy_a_refused_write_is_not_applied_after_other_rows_have_changed()
     );
 }
 
+/// A hold refuses a change of the schema, and is lifted. Once a row has been written, the change comes again.
+/// Gives its status, and whether the schema then has the attribute.
+async fn repeat_refused_declaration(
+    client: &Client,
+    name: &str,
+    declaration: serde_json::Value,
+) -> (u16, bool) {
+    let call = |method: &str, path: &str, body| {
+        let request = http::Request::builder().method(method).uri(path);
+        super::keys::send(client, 0, request, body)
+    };
+    let write = |body| call("POST", "/v2/namespaces/notes", body);
+    let hold = |is_held: bool| {
+        call("PATCH", "/v1/namespaces/notes/metadata", serde_json::json!({"read_only": is_held}))
+    };
+    let row = |id: u64| serde_json::json!({"upsert_rows": [{"id": id, "note": id}]});
+    let change = serde_json::json!({"schema": {name: declaration}});
+    assert_eq!(write(row(1)).await, 200);
+    assert_eq!(hold(true).await, 200);
+    assert_eq!(write(change.clone()).await, 400);
+    assert_eq!(hold(false).await, 200);
+    assert_eq!(write(row(2)).await, 200);
+    let status = write(change).await;
+    let query = serde_json::json!({"top_k": 1, "include_attributes": [name]});
+    (status, call("POST", "/v2/namespaces/notes/query", query).await == 200)
+}
+
+#[test]
+fn a_refused_declaration_takes_effect_if_it_is_repeated() {
+    tell(
+        |_| {},
+        async |client| {
+            assert_eq!(repeat_refused_declaration(client, "new", "int".into()).await, (200, true));
+        },
+    );
+}
+
+#[test]
+fn a_refused_drop_cannot_be_repeated_once_any_row_has_changed() {
+    tell(
+        |_| {},
+        async |client| {
+            let dropping = serde_json::json!({"drop": true});
+            assert_eq!(repeat_refused_declaration(client, "note", dropping).await, (409, true));
+        },
+    );
+}
+
 #[test]
 fn a_refused_write_can_be_repeated_unless_its_own_rows_have_changed() {
     tell(
@@ -316,4 +364,30 @@ fn behind_a_proxy_a_refused_change_does_not_follow_a_deletion_that_found_nothing
             assert_eq!([copy("deleted").await, copy("wanted").await], [409, 200]);
         },
     );
+}
+
+#[test]
+fn a_call_that_got_a_424_can_be_made_again_with_or_without_a_key_or_a_count() {
+    let (key, count) = (("idempotency-key", "call"), ("x-stainless-retry-count", "1"));
+    for headers in [vec![], vec![count], vec![key], vec![key, count]] {
+        tell(
+            |plan| plan.nodes = 1,
+            async |client| {
+                let write = |headers: &[(&str, &str)], id: u64| {
+                    let request = http::Request::post(format!("/v2/namespaces/{OTHER}"));
+                    let request =
+                        headers.iter().fold(request, |it, pair| it.header(pair.0, pair.1));
+                    let key = serde_json::json!({"mode": "customer-managed", "key_name": "k"});
+                    let body = serde_json::json!({"upsert_rows": [{"id": id}], "encryption": key});
+                    super::keys::send(client, 0, request, body)
+                };
+                assert_eq!(write(&[], 1).await, 200);
+                for (is_revoked, status) in [(true, 424), (false, 200)] {
+                    client.fleet.world.storage.set_revoked("k", is_revoked);
+                    sleep(ms(70_000)).await;
+                    assert_eq!(write(&headers, 2).await, status, "{headers:?}");
+                }
+            },
+        );
+    }
 }

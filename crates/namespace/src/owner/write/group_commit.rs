@@ -29,7 +29,9 @@ use crate::owner::saved_receipts::{Salvage, load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
 use crate::put_budget::{Hold, Pace};
 use crate::receipts::descriptions;
-use crate::receipts::duplicates::{Answer, Verdict, check_writes, filed_as, has_receipt, judge};
+use crate::receipts::duplicates::{
+    Answer, Verdict, check_writes, filed_as, judge, judge_by_digest,
+};
 use crate::receipts::identity::Identity;
 use crate::receipts::presence::Presence;
 use crate::receipts::table::{self as receipt_table, SPANS_PER_WINDOW};
@@ -231,14 +233,17 @@ impl GroupCommit {
         if !matches!(verdict, Verdict::Repeat(_)) {
             self.check_receipt_memory()?;
         }
-        match verdict {
-            Verdict::Apply
-                if !has_receipt(&self.sequencer.receipts, identity, self.tenure.age()) =>
-            {
-                Ok(earlier.clone()?.map_or(verdict, Verdict::Ambiguous))
-            }
-            verdict => Ok(verdict),
+        if verdict == Verdict::Apply
+            && let Some(earlier) = earlier.clone()?
+        {
+            return Ok(judge_by_digest(
+                &self.sequencer.receipts,
+                identity,
+                earlier,
+                self.tenure.age(),
+            ));
         }
+        Ok(verdict)
     }
 
     /// Refuses an attempt that may have been given up for another, which left no receipt that we have, or had
@@ -371,7 +376,11 @@ impl GroupCommit {
         };
         let Some(batch) = batch else { return Ok(Prepared::Unchanged(request.empty_outcome())) };
         let is_ambiguous = *verdict != Verdict::Apply;
-        if !sequencer.has_schema(Some(&batch.schema)) {
+        let keeps_schema = sequencer.has_schema(Some(&batch.schema));
+        if !keeps_schema && request.drops_an_attribute() {
+            // That changes every row.
+            verdict.check_applies()?;
+        } else if !keeps_schema {
             check_writes(&sequencer.receipts, identity, verdict, std::iter::empty())?;
         }
         let (committed, applied) =
@@ -388,7 +397,7 @@ impl GroupCommit {
         }
         match resolved {
             None => Ok(Prepared::Later),
-            Some(resolved) if is_ambiguous && resolved.writes.is_empty() => {
+            Some(resolved) if is_ambiguous && keeps_schema && resolved.writes.is_empty() => {
                 Ok(Prepared::Unchanged(resolved.outcome.repeated()))
             }
             Some(resolved) => {
