@@ -269,6 +269,11 @@ impl Namespaces {
         }
     }
 
+    /// Whether the namespace is marked as a legal hold, which is known even if its rows cannot be read.
+    pub async fn is_marked_as_hold(&self, call: &Call) -> Result<bool, Failure> {
+        self.open_for(Purpose::Part, call).await?.for_request().is_marked_as_hold(call).await
+    }
+
     /// Awaits `answer`. If that opens the namespace, what `request` will need is fetched meanwhile.
     pub async fn beside_dry_run<T>(
         &self,

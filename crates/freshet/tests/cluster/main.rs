@@ -43,6 +43,7 @@ mod proxy;
 mod rare_names;
 mod raw;
 mod recall;
+mod refused_keys;
 mod repairs;
 mod revocation;
 mod revoked_resends;

@@ -146,6 +146,11 @@ impl Owner {
         part::Part::new(&self.tenure, call).await
     }
 
+    /// Whether it is marked as a legal hold, which is known even if its rows cannot be read.
+    pub async fn is_marked_as_hold(&self, call: &Call) -> Result<bool, Failure> {
+        part::is_marked_as_hold(&self.tenure, call).await
+    }
+
     /// Spreads the namespace over other nodes if it has outgrown this one. Call it now and then.
     pub fn spread_if_large(&self) {
         self.tenure.spreader.start_if_needed();

@@ -16,7 +16,7 @@ use crate::failure::Failure;
 use crate::owner::tenure::Tenure;
 use crate::parts::divided::Divided;
 use crate::parts::work::{Kept, Site};
-use crate::replica::{Replica, bind};
+use crate::replica::{Freshness, Replica, bind};
 use crate::state::Live;
 use crate::task::{Found, Task};
 
@@ -98,4 +98,9 @@ impl Part {
     pub fn forget_blocks(&self) {
         self.kept.lock().blocks = Vec::new();
     }
+}
+
+pub(super) async fn is_marked_as_hold(tenure: &Tenure, call: &Call) -> Result<bool, Failure> {
+    let read = tenure.read(&tenure.replica, call.deadline, |state| state.properties.clone());
+    read.await.map(|properties| properties.read_only && properties.made_as_hold)
 }

@@ -73,7 +73,14 @@ impl Owner {
         step: &Step,
         visit: &Visit<'_>,
     ) -> Result<Done, Failure> {
-        let (part, was_cold) = self.namespaces.part(call, &visit.request).await?;
+        let (part, was_cold) = match self.namespaces.part(call, &visit.request).await {
+            Err(Failure::Error(
+                Error::KeyRefused(_) | Error::Damaged(_) | Error::SetAside { .. },
+            )) if step.skips_hold && self.namespaces.is_marked_as_hold(call).boxed().await? => {
+                return Err(not_found(&call.name).into());
+            }
+            opened => opened?,
+        };
         if step.skips_hold && part.is_hold()? {
             return Err(not_found(&call.name).into());
         }

@@ -1,0 +1,31 @@
+//! A customer's key that the store refuses fails what needs it, and nothing else.
+
+use serde_json::json;
+
+use crate::customer_keys::{create, revoke, start, status_of_query, under};
+use crate::fixture::{settled, until_true};
+
+#[tokio::test]
+async fn a_prefix_leaves_out_a_hold_under_a_revoked_key_but_no_other_namespace() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    create(&client, "old", "key-1").await;
+    create(&client, "acme-new", "key-2").await;
+    let send = async |method, path, body: serde_json::Value| {
+        settled(async || client.send(method, path, body.to_string()).await).await
+    };
+    let hold = json!({"branch_from_namespace": "old", "read_only": true});
+    send("POST", "/v2/namespaces/acme-hold", hold).await.ok().unwrap();
+    send("PATCH", "/v1/namespaces/old/metadata", json!({"read_only": true})).await.ok().unwrap();
+    revoke(&cluster, &["key-1"]).await;
+    for name in ["acme-hold", "old"] {
+        until_true("it is shut", async || status_of_query(&client, name).await == 424).await;
+    }
+    let found = send("POST", "/v2/query", json!({"prefix": "acme-", "top_k": 1})).await;
+    assert_eq!(found.ok().unwrap()["rows"][0]["$namespace"], "acme-new");
+    for query in
+        [json!({"prefix": "old", "top_k": 1}), json!({"namespaces": ["acme-hold"], "top_k": 1})]
+    {
+        assert_eq!(send("POST", "/v2/query", query).await.status, 424);
+    }
+}
