@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use crate::access::Tenants;
+use crate::fixture::until_true;
 use crate::raw::Raw;
 
 #[tokio::test]
@@ -57,4 +58,19 @@ async fn a_request_whose_key_is_revoked_while_its_body_arrives_is_refused() {
         request.send(r#"{"top_k":1}"#).await;
         assert_eq!(request.status().await, Some(401));
     }
+}
+
+#[tokio::test]
+async fn a_revoked_keys_connection_that_shows_no_key_any_more_gives_up_its_tenants_place() {
+    let tenants = Tenants::start().await;
+    let flags = "acme --access read --prefix a- --max-connections 1";
+    let old = tenants.client(0, &tenants.mint(flags).await);
+    assert_eq!(old.get("/v1/namespaces").await.unwrap().status, 200);
+    std::fs::write(tenants.file(), "").unwrap();
+    let new = tenants.client(0, &tenants.mint(flags).await);
+    until_true("the new key has the place", async || {
+        assert_eq!(old.get("/livez").await.unwrap().status, 200);
+        new.get("/v1/namespaces").await.unwrap().status == 200
+    })
+    .await;
 }

@@ -194,18 +194,19 @@ pub(super) fn beginnings(text: &str) -> impl Iterator<Item = &str> {
 }
 
 /// A key's id is the start of its digest, so whoever holds a leaked key can work its id out.
+/// It holds the digest's first word, and shows six bytes of that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct KeyId(u64);
+pub(crate) struct KeyId(pub(super) u64);
 
 impl KeyId {
     pub(super) fn of(digest: &KeyDigest) -> Self {
-        Self(first_word(digest).swap_bytes() >> 16)
+        Self(first_word(digest))
     }
 }
 
 impl fmt::Display for KeyId {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{:012x}", self.0)
+        write!(out, "{:012x}", self.0.swap_bytes() >> 16)
     }
 }
 

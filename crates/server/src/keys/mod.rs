@@ -160,6 +160,13 @@ impl Keys {
         }
     }
 
+    /// Whether that key is still known, and is neither revoked nor expired.
+    pub(crate) fn is_in_force(&self, KeyId(word): KeyId, wall_time_ms: i64) -> bool {
+        let table = self.table.load();
+        let Some((_, grant)) = table.get(&word) else { return false };
+        grant.access != Access::None && !grant.has_expired(|| wall_time_ms)
+    }
+
     /// What the request's bearer key allows, if it is one of ours.
     pub(crate) fn find(&self, headers: &HeaderMap) -> Option<Arc<Grant>> {
         let (scheme, key) = headers.get(AUTHORIZATION)?.as_bytes().split_at_checked(7)?;

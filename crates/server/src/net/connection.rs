@@ -108,6 +108,8 @@ async fn serve_http(
             _ = checks.tick() => {}
             Ok(()) = swept => next_sweep = Some(site.host.now() + site.host.jitter(SWEEP_SPACING)),
         }
+        let is_in_force = |key| site.settings.keys.is_in_force(key, site.host.wall_time());
+        connection.review_trust(site.host.now(), is_in_force);
         let sweep = *sweeps.borrow();
         if connection.has_overstayed(site.host.now(), sweep) {
             // A request may have come that no thread has noticed yet.

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use super::body::{GRACE, SLOWEST_BYTES_PER_SECOND};
 use super::threads::{Lookout, take_turns_as};
 use super::{Binding, peer};
-use crate::keys::Tenant;
 use crate::keys::quotas::CountedConnection;
+use crate::keys::{Grant, KeyId};
 use crate::sender::Sender;
 
 /// The time from one reply to the end of the next request's headers. It is longer than load
@@ -57,6 +57,8 @@ struct State {
     stranger_since: Option<Instant>,
     /// Against the key of its last request, and among the port's connections that have shown one.
     counted: Option<(CountedConnection, Arc<()>)>,
+    /// The key of its last request, while it is counted.
+    key: Option<KeyId>,
     is_over_limit: bool,
     /// Runs once HTTP has ended; gives the rest of the connection's life if the peer is genuine.
     peer: Option<BoxFuture<'static, Option<BoxFuture<'static, ()>>>>,
@@ -104,6 +106,7 @@ impl Connection {
             ready_since: now,
             stranger_since: Some(now),
             counted: None,
+            key: None,
             is_over_limit: false,
             peer: None,
         };
@@ -152,7 +155,7 @@ impl Connection {
     /// Notes that a request has shown a key of `tenant`. If it is the first to, `count` may refuse.
     pub(super) fn trust(
         &self,
-        tenant: Tenant,
+        &Grant { tenant, id, .. }: &Grant,
         count: impl FnOnce() -> Result<CountedConnection, Error>,
         trusted: &Arc<()>,
     ) -> Result<(), Error> {
@@ -164,7 +167,16 @@ impl Connection {
             state.counted = Some((counted?, trusted.clone()));
             state.stranger_since = None;
         }
+        state.key = id;
         Ok(())
+    }
+
+    /// Makes it a stranger again once its key is no longer in force, which frees its tenant's place.
+    pub(super) fn review_trust(&self, now: Instant, is_in_force: impl FnOnce(KeyId) -> bool) {
+        let mut state = self.state.lock();
+        if state.key.take_if(|key| !is_in_force(*key)).is_some() {
+            (state.counted, state.stranger_since) = (None, Some(now));
+        }
     }
 
     /// Whether it takes one of a tenant's places.

@@ -271,7 +271,7 @@ impl Site {
         let count = || node.count_connection(authorized, self.settings.max_connections);
         let tenant = authorized.tenant();
         connection
-            .trust(tenant, count, &self.trusted)
+            .trust(&authorized.grant, count, &self.trusted)
             .inspect_err(|_| _ = self.over_limit.lock().insert(tenant, self.host.now()))?;
         node.changes().count_request(authorized, head, body_bytes).await
     }
