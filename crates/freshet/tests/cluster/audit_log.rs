@@ -208,6 +208,37 @@ async fn a_deferred_deletion_serves_only_its_own_key_and_is_logged_with_its_acto
 }
 
 #[tokio::test]
+async fn a_denied_fetch_is_logged_as_its_change_and_with_its_actor_only_for_its_own_key() {
+    let tenants = Tenants::start().await;
+    let own = tenants.mint("acme --access write --prefix a-").await;
+    let other = tenants.mint("acme --access write --prefix a-").await;
+    let sdk = tenants
+        .client(0, &own)
+        .with_header("prefer", "respond-async")
+        .with_header("x-stainless-lang", "python")
+        .with_header("x-stainless-retry-count", "0")
+        .with_header("x-freshet-actor", "ann")
+        .with_header("x-request-id", "r-1");
+    let deferred = sdk.delete("a-case").await.unwrap();
+    let path = deferred.headers["location"].to_str().unwrap().strip_prefix("../..").unwrap();
+    assert_eq!(send(&tenants.client(0, &other), "GET", path, "").await.status, 403);
+    let entries = std::fs::read_to_string(tenants.file()).unwrap();
+    let expired = entries.replace("checksum", "expires = \"2001-01-01T00:00:00Z\" #");
+    std::fs::write(tenants.file(), expired).unwrap();
+    tenants.until_status(&own, 401).await;
+    let fetcher = tenants.client(0, &own).with_header("x-forwarded-for", "last");
+    assert_eq!(send(&fetcher, "GET", path, "").await.status, 401);
+    let log = once_logged(tenants.cluster.node(0).log(), json!({"forwarded_for": "last"})).await;
+    let deletions = having(&log, json!({"operation": "delete", "namespace": "a-case"}));
+    for fields in [
+        json!({"status": 403, "actor": null}),
+        json!({"status": 401, "actor": "ann", "request_id": "r-1"}),
+    ] {
+        assert_eq!(having(&deletions, fields).len(), 1, "{log:#?}");
+    }
+}
+
+#[tokio::test]
 async fn the_ids_in_groups_aggregates_and_ground_truth_are_logged() {
     let cluster = Cluster::start(1, &["--audit=rows"]).await;
     let rows =

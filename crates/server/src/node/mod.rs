@@ -178,8 +178,14 @@ impl Node {
         mut refusal: Response<Bytes>,
     ) -> Response<Bytes> {
         let grant = self.0.keys.find(&head.headers);
-        let endpoint = Endpoint::parse(&head.method, head.uri.path()).ok();
-        let asked = (grant.as_deref(), endpoint.as_ref());
+        let fetched = grant.as_deref().and_then(|grant| self.fetched_change(head, grant));
+        let (change, token) = fetched.unzip();
+        // What another key tries must not be put down to the change's actor.
+        let own = token.as_ref().filter(|it| grant.as_deref().is_some_and(|by| it.serves(by)));
+        let completed = own.and_then(|token| token.complete(head));
+        let head = completed.as_deref().unwrap_or(head);
+        let endpoint = change.or_else(|| Endpoint::parse(&head.method, head.uri.path()).ok());
+        let asked = (grant.as_deref(), endpoint.as_ref(), token.as_ref());
         let id = self.owner().host.random();
         self.0.records.note_refusal(caller(head, sender), asked, (id, refusal.status().as_u16()));
         add_request_id(&mut refusal, head, id);

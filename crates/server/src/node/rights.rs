@@ -8,11 +8,12 @@ use http::request::Parts as Head;
 
 use super::Node;
 use crate::authorized::Authorized;
+use crate::deferral::Token;
 use crate::endpoint::{Endpoint, Operation, fetched_token};
 use crate::forward::Request;
 use crate::identity;
-use crate::keys::Access;
 use crate::keys::quotas::CountedConnection;
+use crate::keys::{Access, Grant};
 use crate::reply::Reply;
 
 impl Node {
@@ -62,6 +63,13 @@ impl Node {
         let authorized =
             Authorized { endpoint, grant, token, lists_ids: self.0.records.lists_ids() };
         self.check_no_delete(&authorized).map(|()| authorized)
+    }
+
+    /// The deferred change that the request fetches, if that is one of the key's tenant. It checks no right.
+    pub(super) fn fetched_change(&self, head: &Head, grant: &Grant) -> Option<(Endpoint, Token)> {
+        let (name, token) = fetched_token(&head.method, head.uri.path())?.ok()?;
+        let token = self.0.deferrals.open(token, &name, grant.tenant).ok()?;
+        Some((Endpoint::Namespace(name, token.operation), token))
     }
 
     fn check_no_delete(&self, authorized: &Authorized) -> Result<(), Reply> {

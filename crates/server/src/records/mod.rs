@@ -28,6 +28,7 @@ pub use self::usage::{UsageLine, UsageTotals};
 use crate::audit_headers::recorded_headers;
 pub(crate) use crate::audit_headers::{REQUEST_ID, given_request_id};
 use crate::authorized::Authorized;
+use crate::deferral::Token;
 use crate::endpoint::{Endpoint, Operation};
 use crate::facts::Facts;
 use crate::keys::Grant;
@@ -166,7 +167,7 @@ impl Records {
     pub(crate) fn note_refusal(
         &self,
         Caller { headers, address }: Caller<'_>,
-        (grant, endpoint): (Option<&Grant>, Option<&Endpoint>),
+        (grant, endpoint, token): (Option<&Grant>, Option<&Endpoint>, Option<&Token>),
         (id, status): (u64, u16),
     ) {
         let record = Record {
@@ -175,7 +176,7 @@ impl Records {
             id,
             grant,
             endpoint,
-            occasion: Occasion::Request,
+            occasion: occasion(token),
             status,
             is_unsettled: false,
             took: Duration::ZERO,
@@ -271,11 +272,7 @@ impl<'a> OpenRecord<'a> {
             id: self.id,
             grant: Some(&self.authorized.grant),
             endpoint: Some(&self.authorized.endpoint),
-            occasion: match self.authorized.token.as_deref() {
-                Some(token) if token.is_polled() => Occasion::Poll,
-                Some(_) => Occasion::Fetch,
-                None => Occasion::Request,
-            },
+            occasion: occasion(self.authorized.token.as_deref()),
             status: UNANSWERED,
             is_unsettled: true,
             took: now - self.received,
@@ -323,6 +320,14 @@ impl LateRecord {
             facts: reply.facts.clone(),
         };
         self.records.file(record, now);
+    }
+}
+
+fn occasion(token: Option<&Token>) -> Occasion {
+    match token {
+        Some(token) if token.is_polled() => Occasion::Poll,
+        Some(_) => Occasion::Fetch,
+        None => Occasion::Request,
     }
 }
 
