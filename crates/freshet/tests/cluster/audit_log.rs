@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use freshet_emulator::{Faults, Profile};
-use freshet_local::Client;
+use freshet_local::{Client, Latency};
 use serde_json::{Value, json};
 
 use crate::access::{Tenants, send};
@@ -164,6 +164,27 @@ async fn a_slow_query_is_logged_with_the_times_of_its_reply_also_after_the_file_
     for stage in ["freshness_wait_ms", "queue_ms", "cpu_ms", "disk_ms", "bucket_ms", "restarts"] {
         assert_eq!(times[stage], record[stage].as_f64().unwrap().round() as u64, "{stage}");
     }
+}
+
+/// Sends a request that the bucket holds up, and hangs up in the middle of it.
+async fn abandon(cluster: &Cluster, client: &Client, path: &str, body: &'static str) {
+    let latency = Some(Latency::between(4000, 4000));
+    let all = Profile { key_contains: "a-case".into(), latency, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    tokio::select! {
+        _ = client.send("POST", path, body) => panic!("it was not held up"),
+        () = crate::fixture::pause(2000) => {}
+    }
+    cluster.set_faults(&Faults::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_query_across_namespaces_is_logged_with_their_names_though_its_client_hangs_up() {
+    let cluster = Cluster::start(1, &["--audit=reads"]).await;
+    let query = r#"{"namespaces":["a-case","b"],"ignore_missing":true,"top_k":1}"#;
+    abandon(&cluster, &cluster.client(0), "/v2/query", query).await;
+    let log = once_logged(cluster.node(0).log(), json!({"status": 499})).await;
+    assert_eq!(having(&log, json!({"namespaces": ["a-case", "b"]})).len(), 1, "{log:#?}");
 }
 
 #[tokio::test]

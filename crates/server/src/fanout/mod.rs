@@ -42,25 +42,24 @@ pub(crate) fn placeholder() -> Name {
     Name::new("_").expect("it is a valid name")
 }
 
-/// Answers `request`, whose name is the [`placeholder`].
+/// Answers `request`, whose name is the [`placeholder`]. Leaves in `named` the namespaces that the query is of,
+/// even if it fails or is dropped.
 pub(crate) async fn query(
     router: &Router,
     (grant, usage): (&Grant, &Usage),
     request: Request,
     arrival: Arrival,
+    named: &mut Vec<Name>,
 ) -> Reply {
     if let Some(refusal) = router.refusal_at_once(&request, arrival.received) {
         return refusal;
     }
     let share = Share::new(request.tenant, request.name.as_str());
-    let mut named = Vec::new();
-    let (Ok(mut reply) | Err(mut reply)) =
-        share.scope(answer(router, (grant, usage), request, arrival, &mut named)).await;
-    reply.facts.details().namespaces = named;
+    let (Ok(reply) | Err(reply)) =
+        share.scope(answer(router, (grant, usage), request, arrival, named)).await;
     reply
 }
 
-/// Leaves in `named` the namespaces that the query is of, even if it fails.
 async fn answer(
     router: &Router,
     (grant, usage): (&Grant, &Usage),

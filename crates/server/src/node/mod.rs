@@ -13,7 +13,7 @@ use freshet_cache::Cache;
 use freshet_cluster::{Cluster, ClusterConfig, JoinError, Transport};
 use freshet_governor::Pool;
 use freshet_host::{Host, Instant};
-use freshet_model::Error;
+use freshet_model::{Error, Name};
 use freshet_namespace::Settings;
 use freshet_ownership::Namespaces;
 use http::header::CACHE_CONTROL;
@@ -253,7 +253,7 @@ impl Node {
         let (id, received) = (host.random(), host.now());
         let completed = authorized.token.as_ref().and_then(|token| token.complete(head));
         let head = completed.as_deref().unwrap_or(head);
-        let record = self.0.records.open(caller(head, sender), &authorized, (id, received));
+        let mut record = self.0.records.open(caller(head, sender), &authorized, (id, received));
         let Authorized { endpoint, grant, token, .. } = &authorized;
         let mut reply = match endpoint {
             Endpoint::Namespace(name, operation) => {
@@ -294,7 +294,8 @@ impl Node {
             }
             Endpoint::QueryAcross => {
                 let arrival = Arrival { connected, received };
-                Box::pin(self.query_across(id, &authorized, head, body, arrival)).await
+                let named = &mut record.namespaces;
+                Box::pin(self.query_across(id, &authorized, (head, body), arrival, named)).await
             }
             Endpoint::List => Box::pin(self.list(grant, head)).await.unwrap_or_else(Reply::from),
             Endpoint::Prefixes => {
@@ -349,14 +350,14 @@ impl Node {
         &self,
         id: u64,
         authorized: &Authorized,
-        head: &Head,
-        body: Bytes,
+        (head, body): (&Head, Bytes),
         arrival: Arrival,
+        named: &mut Vec<Name>,
     ) -> Reply {
         let Shared { router, usage, .. } = &*self.0;
         match authorized.describe(id, (&fanout::placeholder(), Operation::Part), head, body) {
             Ok(request) => {
-                fanout::query(router, (&authorized.grant, usage), request, arrival).await
+                fanout::query(router, (&authorized.grant, usage), request, arrival, named).await
             }
             Err(error) => error.into(),
         }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use freshet_bucket::Bucket;
 use freshet_cluster::{Cluster, read_roster};
 use freshet_host::{Host, Instant, vital};
-use freshet_model::Error;
+use freshet_model::{Error, Name};
 use http::HeaderMap;
 
 use self::audit_log::{AuditLog, Priority, Unsecured};
@@ -74,6 +74,8 @@ pub(crate) struct OpenRecord<'a> {
     id: u64,
     received: Instant,
     is_closed: bool,
+    /// Those of a query across namespaces, as soon as they are known.
+    pub(crate) namespaces: Vec<Name>,
 }
 
 /// The record of how a copy in the background ends, which the reply that starts it cannot say.
@@ -160,7 +162,8 @@ impl Records {
         authorized: &'a Authorized,
         (id, received): (u64, Instant),
     ) -> OpenRecord<'a> {
-        OpenRecord { records: self, caller, authorized, id, received, is_closed: false }
+        let namespaces = Vec::new();
+        OpenRecord { records: self, caller, authorized, id, received, is_closed: false, namespaces }
     }
 
     /// Records a request that was turned away before it was served.
@@ -257,15 +260,17 @@ impl<'a> OpenRecord<'a> {
         let record = Record {
             status: reply.status,
             is_unsettled: is_unsettled(reply),
-            facts,
-            ..self.unanswered(now)
+            ..self.unanswered(facts, now)
         };
         records.meter(&self.authorized.endpoint, &record, now);
         records.log(&record, &reply.body, now);
         records.file(record, now)
     }
 
-    fn unanswered(&self, now: Instant) -> Record<'a> {
+    fn unanswered(&mut self, mut facts: Facts, now: Instant) -> Record<'a> {
+        if !self.namespaces.is_empty() {
+            facts.details().namespaces = std::mem::take(&mut self.namespaces);
+        }
         Record {
             headers: self.caller.headers,
             address: self.caller.address,
@@ -276,7 +281,7 @@ impl<'a> OpenRecord<'a> {
             status: UNANSWERED,
             is_unsettled: true,
             took: now - self.received,
-            facts: Facts::default(),
+            facts,
         }
     }
 }
@@ -285,7 +290,7 @@ impl Drop for OpenRecord<'_> {
     fn drop(&mut self) {
         if !self.is_closed {
             let now = self.records.host.now();
-            self.records.file(self.unanswered(now), now);
+            self.records.file(self.unanswered(Facts::default(), now), now);
         }
     }
 }
