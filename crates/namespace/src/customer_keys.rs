@@ -153,9 +153,27 @@ impl CustomerKeys {
                 self.note_refusal(key);
                 return Err(failing_key());
             }
+            Err(_) if writes && self.fails_writes_alone(key, sent).await => {
+                return Err(Error::KeyRefused("the store keeps failing to use it".into()));
+            }
             Err(_) => {}
         }
         tried
+    }
+
+    /// Whether writes under `key` alone go on failing, as the one begun at `sent` has.
+    async fn fails_writes_alone(&self, key: &Arc<CustomerKey>, sent: Instant) -> bool {
+        /// It outlasts a hiccup of the key service, and ends within a request's time.
+        const MAX_TIME_FAILING: Duration = Duration::from_secs(15);
+        const PAUSE: Duration = Duration::from_secs(4);
+        let end = sent + MAX_TIME_FAILING;
+        while canary::takes_only_plain_writes(&self.bucket, key, self.host.random()).await {
+            if self.host.now() >= end {
+                return true;
+            }
+            self.host.sleep_until(end.min(self.host.now() + PAUSE)).await;
+        }
+        false
     }
 
     /// Notes that a read of the canary, begun at `sent`, has failed.

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
-use freshet_bucket::Bucket;
+use freshet_bucket::{Bucket, Precondition};
 use freshet_format::encoding;
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{CustomerKey, Error};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::errors::unreachable;
@@ -40,4 +41,30 @@ pub async fn try_key(bucket: &Bucket, key: &Arc<CustomerKey>, writes: bool) -> R
 /// Whether the store answers a read beside the canaries that needs no customer's key.
 pub async fn is_store_answering(bucket: &Bucket) -> bool {
     bucket.get_once(&format!("{CANARIES}~")).await.is_ok()
+}
+
+/// Whether the store takes objects under its own key, and at the same time none under `key`. Each has a name of its own,
+/// made from `nonce`, since a store may limit the writes to one.
+pub async fn takes_only_plain_writes(bucket: &Bucket, key: &Arc<CustomerKey>, nonce: u64) -> bool {
+    /// Failures at random pass for a refusal at most once in 65,000 times.
+    const PAIRS: usize = 8;
+    let Ok(encrypting) = bucket.encrypting(&Some(key.clone())) else { return false };
+    let paths = Vec::from_iter((0..=2 * PAIRS).map(|it| format!("{CANARIES}~{nonce:016x}-{it}")));
+    let differs = async |pair: usize| {
+        is_stored_at_once(bucket, &paths[2 * pair]).await
+            && !is_stored_at_once(&encrypting, &paths[2 * pair + 1]).await
+    };
+    // In an outage, this is the only request that is added.
+    if !is_stored_at_once(bucket, &paths[2 * PAIRS]).await {
+        return false;
+    }
+    let pairs = join_all((0..PAIRS).map(differs)).await;
+    let _ = bucket.delete(&paths).await;
+    !pairs.contains(&false)
+}
+
+/// Whether one write of a canary and one read of it succeed.
+async fn is_stored_at_once(bucket: &Bucket, path: &str) -> bool {
+    bucket.put_once(path, envelope::encode(&Canary {}), Precondition::None).await.is_ok()
+        && bucket.get_once(path).await.is_ok()
 }

@@ -1,5 +1,6 @@
 //! A customer's key that the store refuses fails what needs it, and nothing else.
 
+use freshet_emulator::{Faults, Profile, Quirk};
 use serde_json::json;
 
 use crate::customer_keys::{create, revoke, start, status_of_query, under};
@@ -28,4 +29,34 @@ async fn a_prefix_leaves_out_a_hold_under_a_revoked_key_but_no_other_namespace()
     {
         assert_eq!(send("POST", "/v2/query", query).await.status, 424);
     }
+}
+
+#[tokio::test]
+async fn a_first_write_gets_a_424_if_only_its_key_fails_and_a_503_if_plain_writes_fail_too() {
+    let status_with = async |faults: Faults| {
+        let cluster = start(1).await;
+        cluster.set_faults(&faults).await.unwrap();
+        let write = json!({"upsert_rows": [{"id": 1}], "encryption": under("key-1")});
+        cluster.client(0).write("new", &write).await.unwrap().status
+    };
+    let (quirks, revoked_keys) = (vec![Quirk::FailsUnderKeys], vec!["key-1".into()]);
+    let all =
+        Profile { key_contains: "canaries/".into(), unavailable_share: 1.0, ..Profile::default() };
+    let statuses = futures::join!(
+        status_with(Faults { quirks, revoked_keys, ..Faults::default() }),
+        status_with(Faults { all, ..Faults::default() }),
+    );
+    assert_eq!(statuses, (424, 503));
+}
+
+#[tokio::test]
+async fn a_first_write_outlasts_a_hiccup_of_the_key_service() {
+    let cluster = start(1).await;
+    let (quirks, revoked_keys) = (vec![Quirk::FailsUnderKeys], vec!["key-1".into()]);
+    cluster.set_faults(&Faults { quirks, revoked_keys, ..Faults::default() }).await.unwrap();
+    let client = cluster.client(0);
+    futures::join!(create(&client, "new", "key-1"), async {
+        crate::fixture::pause(8000).await;
+        revoke(&cluster, &[]).await;
+    });
 }
