@@ -43,7 +43,8 @@ async fn answer(shared: &Shared, request: Request<Incoming>) -> Result<Vec<u8>> 
     let (method, path) = (head.method.as_str(), &head.uri.path()[PREFIX.len()..]);
     let parameter = |name| head.uri.query().and_then(|query| query.strip_prefix(name));
     if let Some(key) = path.strip_prefix("objects/") {
-        return object(&shared.store, method, key.to_owned(), body).await;
+        let key_name = parameter("key_name=").unwrap_or("").to_owned();
+        return object(&shared.store, method, key.to_owned(), key_name, body).await;
     }
     Ok(match (method, path) {
         ("GET", "faults") => serde_json::to_vec(&*shared.faults.borrow())?,
@@ -70,7 +71,13 @@ async fn answer(shared: &Shared, request: Request<Incoming>) -> Result<Vec<u8>> 
     })
 }
 
-async fn object(store: &Store, method: &str, key: String, body: Bytes) -> Result<Vec<u8>> {
+async fn object(
+    store: &Store,
+    method: &str,
+    key: String,
+    key_name: String,
+    body: Bytes,
+) -> Result<Vec<u8>> {
     let change = match method {
         "GET" => {
             let mut whole = Vec::new();
@@ -81,12 +88,7 @@ async fn object(store: &Store, method: &str, key: String, body: Bytes) -> Result
         }
         "PUT" => {
             let part = store.intake(false).push(body).await?.finish().await?;
-            Change::Put {
-                key,
-                parts: vec![part],
-                condition: Condition::None,
-                key_name: String::new(),
-            }
+            Change::Put { key, parts: vec![part], condition: Condition::None, key_name }
         }
         "DELETE" => Change::Delete(vec![key]),
         _ => bail!("an object cannot take {method}"),

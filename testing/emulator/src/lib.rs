@@ -14,7 +14,7 @@
 //! | `GET /_control/stats[?namespace=N]` | the [`Stats`] since the start |
 //! | `GET /_control/objects[?prefix=BUCKET/P]` | the size of each object, by key |
 //! | `GET /_control/encryption[?prefix=BUCKET/P]` | the customer's key of each object, or `""`. Nothing is really encrypted |
-//! | `GET`, `PUT`, `DELETE /_control/objects/BUCKET/KEY` | inspect or damage one object |
+//! | `GET`, `PUT`, `DELETE /_control/objects/BUCKET/KEY` | inspect or damage one object. `?key_name=` puts it under a key |
 
 #![allow(clippy::disallowed_methods, reason = "the emulator never runs under simulation")]
 

@@ -60,3 +60,18 @@ async fn a_first_write_outlasts_a_hiccup_of_the_key_service() {
         revoke(&cluster, &[]).await;
     });
 }
+
+#[tokio::test]
+async fn a_canary_under_a_disabled_version_does_not_shut_a_newer_namespace_for_good() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    let table = create(&client, "sound", "key-1").await;
+    for path in cluster.objects("canaries/").await.unwrap().keys() {
+        let path = format!("/_control/objects/{path}?key_name=old-version");
+        cluster.control().send("PUT", &path, "").await.unwrap().ok().unwrap();
+    }
+    revoke(&cluster, &["old-version"]).await;
+    until_true("it is shut", async || status_of_query(&client, "sound").await == 424).await;
+    until_true("it is back", async || status_of_query(&client, "sound").await == 200).await;
+    table.check(&client).await;
+}
