@@ -414,3 +414,19 @@ async fn usage_counts_the_bytes_of_a_resent_write_once() {
     let expected = json!({"writes": 4, "bytes_written": billed});
     assert_eq!(having(&usage, expected).len(), 1, "{usage:#?}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug resent_write_is_never_counted")]
+async fn usage_counts_the_bytes_of_a_write_whose_resend_alone_is_answered() {
+    let cluster = Cluster::start(1, &[]).await;
+    let billed =
+        |reply: Value| reply["billing"]["billable_logical_bytes_written"].as_u64().unwrap();
+    let mut total = billed(post(&cluster.client(0), CASE, ROWS).await);
+    let client = cluster.client(0).with_header("idempotency-key", "k");
+    let row = r#"{"upsert_rows":[{"id":"z","text":"late"}]}"#;
+    abandon(&cluster, &client, CASE, row).await;
+    total += billed(post(&client, CASE, row).await);
+    cluster.node(0).terminate().await;
+    let usage = records(&tool(&cluster, "usage --json").await.ok().stdout);
+    assert_eq!(usage[0]["bytes_written"], total, "known bug resent_write_is_never_counted");
+}
