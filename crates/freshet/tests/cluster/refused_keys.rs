@@ -5,6 +5,7 @@ use serde_json::json;
 
 use crate::customer_keys::{create, revoke, start, status_of_query, under};
 use crate::fixture::{settled, until_true};
+use crate::table::Table;
 
 #[tokio::test]
 async fn a_prefix_leaves_out_a_hold_under_a_revoked_key_but_no_other_namespace() {
@@ -29,6 +30,27 @@ async fn a_prefix_leaves_out_a_hold_under_a_revoked_key_but_no_other_namespace()
     {
         assert_eq!(send("POST", "/v2/query", query).await.status, 424);
     }
+}
+
+#[tokio::test]
+async fn a_prefix_leaves_out_a_damaged_hold_too() {
+    let cluster = start(1).await;
+    let client = cluster.client(0);
+    let hold = Table { name: "acme-hold".into(), ..create(&client, "acme-1", "key-1").await };
+    hold.write(&client, &json!({"copy_from_namespace": "acme-1", "read_only": true})).await;
+    hold.until_indexed(&client).await;
+    for path in cluster.objects("namespaces/acme-hold/segments/").await.unwrap().keys() {
+        cluster.control().send("DELETE", &format!("/_control/objects/{path}"), "").await.unwrap();
+    }
+    cluster.restart_nodes(|node| node.wipe().unwrap()).await;
+    let query = json!({"top_k": 1});
+    let is_damaged = async || {
+        let reply = client.query("acme-hold", &query).await;
+        reply.is_ok_and(|it| String::from_utf8_lossy(&it.body).contains("is missing"))
+    };
+    until_true("the damage is met", is_damaged).await;
+    let found = client.send("POST", "/v2/query", r#"{"prefix":"acme-","top_k":1}"#).await;
+    assert_eq!(found.unwrap().ok().unwrap()["rows"][0]["$namespace"], "acme-1");
 }
 
 #[tokio::test]
