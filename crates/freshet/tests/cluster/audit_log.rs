@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use freshet_emulator::{Faults, Profile};
-use freshet_local::Client;
+use freshet_local::{Client, Latency};
 use serde_json::{Value, json};
 
 use crate::access::{Tenants, send};
@@ -166,6 +166,27 @@ async fn a_slow_query_is_logged_with_the_times_of_its_reply_also_after_the_file_
     }
 }
 
+/// Sends a request that the bucket holds up, and hangs up in the middle of it.
+async fn abandon(cluster: &Cluster, client: &Client, path: &str, body: &'static str) {
+    let latency = Some(Latency::between(4000, 4000));
+    let all = Profile { key_contains: "a-case".into(), latency, ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    tokio::select! {
+        _ = client.send("POST", path, body) => panic!("it was not held up"),
+        () = crate::fixture::pause(2000) => {}
+    }
+    cluster.set_faults(&Faults::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_query_across_namespaces_is_logged_with_their_names_though_its_client_hangs_up() {
+    let cluster = Cluster::start(1, &["--audit=reads"]).await;
+    let query = r#"{"namespaces":["a-case","b"],"ignore_missing":true,"top_k":1}"#;
+    abandon(&cluster, &cluster.client(0), "/v2/query", query).await;
+    let log = once_logged(cluster.node(0).log(), json!({"status": 499})).await;
+    assert_eq!(having(&log, json!({"namespaces": ["a-case", "b"]})).len(), 1, "{log:#?}");
+}
+
 #[tokio::test]
 async fn a_deletion_is_logged_though_its_client_hangs_up() {
     let cluster = Cluster::start(1, &[]).await;
@@ -205,6 +226,37 @@ async fn a_deferred_deletion_serves_only_its_own_key_and_is_logged_with_its_acto
     let record = json!({"operation": "delete", "status": 200});
     let log = once_logged(tenants.cluster.node(0).log(), record).await;
     assert_eq!(having(&log, json!({"status": 200, "actor": "ann", "request_id": "r-1"})).len(), 1);
+}
+
+#[tokio::test]
+async fn a_denied_fetch_is_logged_as_its_change_and_with_its_actor_only_for_its_own_key() {
+    let tenants = Tenants::start().await;
+    let own = tenants.mint("acme --access write --prefix a-").await;
+    let other = tenants.mint("acme --access write --prefix a-").await;
+    let sdk = tenants
+        .client(0, &own)
+        .with_header("prefer", "respond-async")
+        .with_header("x-stainless-lang", "python")
+        .with_header("x-stainless-retry-count", "0")
+        .with_header("x-freshet-actor", "ann")
+        .with_header("x-request-id", "r-1");
+    let deferred = sdk.delete("a-case").await.unwrap();
+    let path = deferred.headers["location"].to_str().unwrap().strip_prefix("../..").unwrap();
+    assert_eq!(send(&tenants.client(0, &other), "GET", path, "").await.status, 403);
+    let entries = std::fs::read_to_string(tenants.file()).unwrap();
+    let expired = entries.replace("checksum", "expires = \"2001-01-01T00:00:00Z\" #");
+    std::fs::write(tenants.file(), expired).unwrap();
+    tenants.until_status(&own, 401).await;
+    let fetcher = tenants.client(0, &own).with_header("x-forwarded-for", "last");
+    assert_eq!(send(&fetcher, "GET", path, "").await.status, 401);
+    let log = once_logged(tenants.cluster.node(0).log(), json!({"forwarded_for": "last"})).await;
+    let deletions = having(&log, json!({"operation": "delete", "namespace": "a-case"}));
+    for fields in [
+        json!({"status": 403, "actor": null}),
+        json!({"status": 401, "actor": "ann", "request_id": "r-1"}),
+    ] {
+        assert_eq!(having(&deletions, fields).len(), 1, "{log:#?}");
+    }
 }
 
 #[tokio::test]
@@ -361,4 +413,20 @@ async fn usage_counts_the_bytes_of_a_resent_write_once() {
     let usage = records(&tool(&cluster, "usage --json").await.ok().stdout);
     let expected = json!({"writes": 4, "bytes_written": billed});
     assert_eq!(having(&usage, expected).len(), 1, "{usage:#?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug resent_write_is_never_counted")]
+async fn usage_counts_the_bytes_of_a_write_whose_resend_alone_is_answered() {
+    let cluster = Cluster::start(1, &[]).await;
+    let billed =
+        |reply: Value| reply["billing"]["billable_logical_bytes_written"].as_u64().unwrap();
+    let mut total = billed(post(&cluster.client(0), CASE, ROWS).await);
+    let client = cluster.client(0).with_header("idempotency-key", "k");
+    let row = r#"{"upsert_rows":[{"id":"z","text":"late"}]}"#;
+    abandon(&cluster, &client, CASE, row).await;
+    total += billed(post(&client, CASE, row).await);
+    cluster.node(0).terminate().await;
+    let usage = records(&tool(&cluster, "usage --json").await.ok().stdout);
+    assert_eq!(usage[0]["bytes_written"], total, "known bug resent_write_is_never_counted");
 }

@@ -13,7 +13,7 @@ use freshet_cache::Cache;
 use freshet_cluster::{Cluster, ClusterConfig, JoinError, Transport};
 use freshet_governor::Pool;
 use freshet_host::{Host, Instant};
-use freshet_model::Error;
+use freshet_model::{Error, Name};
 use freshet_namespace::Settings;
 use freshet_ownership::Namespaces;
 use http::header::CACHE_CONTROL;
@@ -178,8 +178,14 @@ impl Node {
         mut refusal: Response<Bytes>,
     ) -> Response<Bytes> {
         let grant = self.0.keys.find(&head.headers);
-        let endpoint = Endpoint::parse(&head.method, head.uri.path()).ok();
-        let asked = (grant.as_deref(), endpoint.as_ref());
+        let fetched = grant.as_deref().and_then(|grant| self.fetched_change(head, grant));
+        let (change, token) = fetched.unzip();
+        // What another key tries must not be put down to the change's actor.
+        let own = token.as_ref().filter(|it| grant.as_deref().is_some_and(|by| it.serves(by)));
+        let completed = own.and_then(|token| token.complete(head));
+        let head = completed.as_deref().unwrap_or(head);
+        let endpoint = change.or_else(|| Endpoint::parse(&head.method, head.uri.path()).ok());
+        let asked = (grant.as_deref(), endpoint.as_ref(), token.as_ref());
         let id = self.owner().host.random();
         self.0.records.note_refusal(caller(head, sender), asked, (id, refusal.status().as_u16()));
         add_request_id(&mut refusal, head, id);
@@ -247,7 +253,7 @@ impl Node {
         let (id, received) = (host.random(), host.now());
         let completed = authorized.token.as_ref().and_then(|token| token.complete(head));
         let head = completed.as_deref().unwrap_or(head);
-        let record = self.0.records.open(caller(head, sender), &authorized, (id, received));
+        let mut record = self.0.records.open(caller(head, sender), &authorized, (id, received));
         let Authorized { endpoint, grant, token, .. } = &authorized;
         let mut reply = match endpoint {
             Endpoint::Namespace(name, operation) => {
@@ -288,7 +294,8 @@ impl Node {
             }
             Endpoint::QueryAcross => {
                 let arrival = Arrival { connected, received };
-                Box::pin(self.query_across(id, &authorized, head, body, arrival)).await
+                let named = &mut record.namespaces;
+                Box::pin(self.query_across(id, &authorized, (head, body), arrival, named)).await
             }
             Endpoint::List => Box::pin(self.list(grant, head)).await.unwrap_or_else(Reply::from),
             Endpoint::Prefixes => {
@@ -343,14 +350,14 @@ impl Node {
         &self,
         id: u64,
         authorized: &Authorized,
-        head: &Head,
-        body: Bytes,
+        (head, body): (&Head, Bytes),
         arrival: Arrival,
+        named: &mut Vec<Name>,
     ) -> Reply {
         let Shared { router, usage, .. } = &*self.0;
         match authorized.describe(id, (&fanout::placeholder(), Operation::Part), head, body) {
             Ok(request) => {
-                fanout::query(router, (&authorized.grant, usage), request, arrival).await
+                fanout::query(router, (&authorized.grant, usage), request, arrival, named).await
             }
             Err(error) => error.into(),
         }

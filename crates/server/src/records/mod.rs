@@ -17,7 +17,7 @@ use std::time::Duration;
 use freshet_bucket::Bucket;
 use freshet_cluster::{Cluster, read_roster};
 use freshet_host::{Host, Instant, vital};
-use freshet_model::Error;
+use freshet_model::{Error, Name};
 use http::HeaderMap;
 
 use self::audit_log::{AuditLog, Priority, Unsecured};
@@ -28,6 +28,7 @@ pub use self::usage::{UsageLine, UsageTotals};
 use crate::audit_headers::recorded_headers;
 pub(crate) use crate::audit_headers::{REQUEST_ID, given_request_id};
 use crate::authorized::Authorized;
+use crate::deferral::Token;
 use crate::endpoint::{Endpoint, Operation};
 use crate::facts::Facts;
 use crate::keys::Grant;
@@ -73,6 +74,8 @@ pub(crate) struct OpenRecord<'a> {
     id: u64,
     received: Instant,
     is_closed: bool,
+    /// Those of a query across namespaces, as soon as they are known.
+    pub(crate) namespaces: Vec<Name>,
 }
 
 /// The record of how a copy in the background ends, which the reply that starts it cannot say.
@@ -159,14 +162,15 @@ impl Records {
         authorized: &'a Authorized,
         (id, received): (u64, Instant),
     ) -> OpenRecord<'a> {
-        OpenRecord { records: self, caller, authorized, id, received, is_closed: false }
+        let namespaces = Vec::new();
+        OpenRecord { records: self, caller, authorized, id, received, is_closed: false, namespaces }
     }
 
     /// Records a request that was turned away before it was served.
     pub(crate) fn note_refusal(
         &self,
         Caller { headers, address }: Caller<'_>,
-        (grant, endpoint): (Option<&Grant>, Option<&Endpoint>),
+        (grant, endpoint, token): (Option<&Grant>, Option<&Endpoint>, Option<&Token>),
         (id, status): (u64, u16),
     ) {
         let record = Record {
@@ -175,7 +179,7 @@ impl Records {
             id,
             grant,
             endpoint,
-            occasion: Occasion::Request,
+            occasion: occasion(token),
             status,
             is_unsettled: false,
             took: Duration::ZERO,
@@ -256,30 +260,28 @@ impl<'a> OpenRecord<'a> {
         let record = Record {
             status: reply.status,
             is_unsettled: is_unsettled(reply),
-            facts,
-            ..self.unanswered(now)
+            ..self.unanswered(facts, now)
         };
         records.meter(&self.authorized.endpoint, &record, now);
         records.log(&record, &reply.body, now);
         records.file(record, now)
     }
 
-    fn unanswered(&self, now: Instant) -> Record<'a> {
+    fn unanswered(&mut self, mut facts: Facts, now: Instant) -> Record<'a> {
+        if !self.namespaces.is_empty() {
+            facts.details().namespaces = std::mem::take(&mut self.namespaces);
+        }
         Record {
             headers: self.caller.headers,
             address: self.caller.address,
             id: self.id,
             grant: Some(&self.authorized.grant),
             endpoint: Some(&self.authorized.endpoint),
-            occasion: match self.authorized.token.as_deref() {
-                Some(token) if token.is_polled() => Occasion::Poll,
-                Some(_) => Occasion::Fetch,
-                None => Occasion::Request,
-            },
+            occasion: occasion(self.authorized.token.as_deref()),
             status: UNANSWERED,
             is_unsettled: true,
             took: now - self.received,
-            facts: Facts::default(),
+            facts,
         }
     }
 }
@@ -288,7 +290,7 @@ impl Drop for OpenRecord<'_> {
     fn drop(&mut self) {
         if !self.is_closed {
             let now = self.records.host.now();
-            self.records.file(self.unanswered(now), now);
+            self.records.file(self.unanswered(Facts::default(), now), now);
         }
     }
 }
@@ -323,6 +325,14 @@ impl LateRecord {
             facts: reply.facts.clone(),
         };
         self.records.file(record, now);
+    }
+}
+
+fn occasion(token: Option<&Token>) -> Occasion {
+    match token {
+        Some(token) if token.is_polled() => Occasion::Poll,
+        Some(_) => Occasion::Fetch,
+        None => Occasion::Request,
     }
 }
 
