@@ -67,6 +67,11 @@ impl Strike {
                 return self.outlast_retries().await;
             }
         };
+        // The operator's `fence` swaps the roster too, and is none of the fleet's processes.
+        let needs_process = matches!(mishap, Fault::Crash | Fault::Stop | Fault::Pause);
+        if needs_process && !self.fleet.addresses().contains(&self.victim) {
+            return caught.fail();
+        }
         let release = async {
             if dice.chance(hold_chance) {
                 self.hold(caught, phase).await;
