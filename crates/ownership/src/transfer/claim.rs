@@ -202,7 +202,10 @@ pub(crate) async fn take(
 /// be none, and this says for how much longer.
 fn count_attempt(context: &Context, found: &Head, head: &mut Head) -> Option<Duration> {
     let (process, now) = (context.process_id, context.host.wall_time());
-    let failed = found.failed_opens.seen_by(process);
+    let mut failed = found.failed_opens.seen_by(process);
+    if found.stored.is_some() && found.ahead_of_floor.is_none() {
+        failed = failed.with_floor_raised();
+    }
     // A namespace's first write is in its log before its creation is in the head.
     if found.contents.is_none() && !found.has_open_log() {
         return None;

@@ -8,6 +8,7 @@
 //!
 //! Openings also fail because the bucket or the network does, and that must set nothing aside. So the head
 //! names the processes that tried. One that finds itself there has survived, and starts the count afresh.
+//! So does one that sees from the floor that its predecessor loaded the namespace, and only failed to say so.
 //!
 //! And nodes die of other things. So the first pause is short, and only a process that has itself lived
 //! through a pause tries again. While nodes keep dying without the namespace, its pause does not grow.
@@ -83,6 +84,12 @@ impl FailedOpens {
         if self.processes.contains(&process) { Self::default() } else { self.clone() }
     }
 
+    /// Those that still count if the floor has reached the last one's claim. An owner raises it only once it has
+    /// loaded the namespace. A list call or a restore may do so too, so this ends no pause.
+    pub fn with_floor_raised(self) -> Self {
+        if self.is_worth_clearing() && self.pause().is_none() { Self::default() } else { self }
+    }
+
     /// With one more, which `process` is about to begin.
     pub fn and_another(
         &self,
@@ -142,6 +149,12 @@ mod tests {
         assert!(failed.seen_by(999).time_aside(302_000, LONG).is_some());
         assert!(failed.seen_by(295).is_none());
         assert_eq!(failed.processes.len(), MAX_PROCESSES);
+    }
+
+    #[test]
+    fn a_raised_floor_clears_the_count_but_ends_no_pause() {
+        assert!(after(0..200).with_floor_raised().is_none());
+        assert_eq!(after(0..=301).with_floor_raised(), after(0..=301));
     }
 
     #[test]

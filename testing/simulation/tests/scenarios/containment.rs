@@ -191,6 +191,67 @@ fn a_namespace_is_served_a_minute_after_nodes_have_long_kept_dying_of_something_
     });
 }
 
+fn with_quick_bucket(plan: &mut Plan) {
+    plan.weather = Weather::fair(1..=5);
+}
+
+/// For ten minutes, kills each node soon after it has begun to open the namespace. Then lets go of what is
+/// `held`, and reads a minute later.
+async fn is_served_after_its_owners_kept_dying(client: &Client, held: impl Sized) -> bool {
+    let (fleet, world) = (&client.fleet, &client.fleet.world);
+    let attempts = || {
+        let head = world.storage.read(&format!("heads/{NAME}")).unwrap();
+        freshet_storage::head::Head::decode(&head).unwrap().failed_opens
+    };
+    let kill_owner_soon = async || {
+        let owners = fleet.holders(NAME);
+        sleep(ms(10_000)).await;
+        for owner in owners {
+            fleet.kill(owner);
+            fleet.start(owner);
+        }
+    };
+    let end = world.now() + 10 * MINUTE;
+    kill_owner_soon().await;
+    while world.now() < end {
+        let before = attempts();
+        while attempts() == before {
+            assert!(world.now() < end + 10 * MINUTE, "it is never tried again: {before:?}");
+            sleep(ms(5_000)).await;
+            client.try_once(0, NAME, READ, ms(1_000)).await;
+        }
+        kill_owner_soon().await;
+    }
+    // Another claim, so that a swap which the dead node had sent can no longer land.
+    sleep(ms(5_000)).await;
+    client.try_once(0, NAME, READ, ms(1_000)).await;
+    drop(held);
+    sleep(MINUTE).await;
+    matches!(client.try_once(0, NAME, READ, CALM_PATIENCE).await, Attempt::Answered(_))
+}
+
+#[test]
+fn owners_that_load_a_namespace_but_cannot_swap_its_head_do_not_set_it_aside() {
+    tell(with_quick_bucket, async |client| {
+        create(client).await;
+        let (world, head) = (&client.fleet.world, format!("heads/{NAME}"));
+        let swaps = [0, 1, 2].map(|node| world.hold_swaps(node, &head));
+        assert!(is_served_after_its_owners_kept_dying(client, swaps).await);
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug killed_openers_prolong_pause")]
+fn a_namespace_is_served_a_minute_after_only_those_who_were_loading_it_kept_being_killed() {
+    tell(with_quick_bucket, async |client| {
+        create(client).await;
+        client.await_index(NAME).await;
+        let reads = [0, 1, 2].map(|node| client.fleet.world.hold_downloads(node));
+        let is_served = is_served_after_its_owners_kept_dying(client, reads).await;
+        assert!(is_served, "known bug killed_openers_prolong_pause");
+    });
+}
+
 #[test]
 fn indexing_resumes_soon_after_an_indexer_has_long_kept_losing_the_bucket() {
     tell(
