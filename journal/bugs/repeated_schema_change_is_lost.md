@@ -17,7 +17,7 @@ A drop also passed for touching no rows, so beside an upsert its late twin would
 
 ## Fix
 
-Only a write that keeps the schema can count as changing nothing. A drop changes every row, so its repeat gets the 409 once any has changed. CI now also runs fresh seeds with stewards.
+Only a write that keeps the schema can count as changing nothing. A drop changes every row, so its repeat gets the 409 once any has changed.
 
 ## Cost
 

@@ -284,6 +284,14 @@ fn date_of_purge(context: &Context) -> Option<i64> {
     context.cluster.view().roster.is_on(FORMAT_7).then(|| context.bucket.time_of_day())
 }
 
+fn update_metadata(context: &Context, head: &mut Head, update: MetadataUpdate) {
+    head.update_metadata(update);
+    if let (Some(_), Some(contents)) = (update.retention, &head.contents) {
+        let period = chosen_period(&tenure.context, &head.properties).unwrap_or_default();
+        head.restore_points.set_period(contents, period);
+    }
+}
+
 async fn swap(
     mut paused: PausedWrites,
     (change, identity): (Change, Identity),
@@ -332,11 +340,7 @@ async fn swap(
             (Update::Replace(replacement.documents), replacement.outputs)
         }
         Change::Metadata(update) => {
-            head.update_metadata(update);
-            if let (Some(_), Some(contents)) = (update.retention, &head.contents) {
-                let period = chosen_period(&tenure.context, &head.properties).unwrap_or_default();
-                head.restore_points.set_period(contents, period);
-            }
+            update_metadata(&tenure.context, &mut head, update);
             (Update::Publish(Vec::new()), Vec::new())
         }
         Change::Purging(change) => {
