@@ -1,9 +1,11 @@
-# A canary under a disabled version of a key shut the key's newer namespaces for good
+# A canary under a disabled version of a key shuts the key's newer namespaces
 
-- **Status:** fixed
+- **Status:** open
 - **Harm:** lost service
+- **Workaround:** Keep the old versions
 - **Found by:** an independent tester of keys
 - **Test:** `a_canary_under_a_disabled_version_does_not_shut_a_newer_namespace_for_good` in `crates/freshet/tests/cluster/refused_keys.rs`
+- **Left:** All of it. Nothing is lost.
 
 ## How it showed
 
@@ -14,17 +16,8 @@ a 424 after 75 s.
 
 The canary stayed under version 1. A write to a shut namespace failed before it would have rewritten the canary.
 
-## Fix
+## What failed
 
-Once a canary has been refused for 30 s, each check tries once to write it afresh. If it can then be read, the namespaces
-are opened again, and each is judged by its own objects.
-
-It is not rewritten at once, because other nodes would then miss the refusal, and keep their idle caches of what is under
-the disabled version.
-
-## Cost
-
-A sound namespace is still shut for about 40 s. A revoked key costs each node one more refused write every 10 s.
-
-A node that was down for those 30 s finds a readable canary, as it already did after any first write or backup. It then
-notices the disabled version [by the namespace's objects](canary_has_another_key_version.md), up to 40 s after its next use.
+A canary that had been refused for 30 s was written afresh, and each namespace was then judged by its own objects. That passed the test.
+But a node that was down for those 30 s would find a readable canary, and keep its caches. By reading, it would serve rows of the disabled version for up to 40 s,
+until it [tried the namespace's objects](canary_has_another_key_version.md). A revocation must fail closed, so the fix was undone.

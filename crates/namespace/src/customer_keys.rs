@@ -23,10 +23,6 @@ pub const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const OBJECT_CHECK_INTERVAL: Duration = Duration::from_secs(35);
 /// A key counts as refused once its canary has failed in any way for so long, while the store has answered other reads.
 const MAX_TIME_IN_DOUBT: Duration = Duration::from_secs(30);
-/// A canary that is refused is left for so long, so that every running node meets the refusal and wipes its caches.
-const TIME_BEFORE_RENEWAL: Duration = Duration::from_secs(30);
-/// A renewal holds up the next check of every key.
-const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One for each node.
 pub struct CustomerKeys {
@@ -49,8 +45,6 @@ struct Known {
     in_doubt_since: Option<Instant>,
     /// Whether that has lasted for [`MAX_TIME_IN_DOUBT`].
     has_failed: bool,
-    /// Since when it has been refused.
-    refused_since: Option<Instant>,
 }
 
 /// A namespace under a key.
@@ -153,7 +147,6 @@ impl CustomerKeys {
                 let known = all.entry(key.clone()).or_default();
                 (known.accepted_at, known.can_write) = (Some(sent), known.can_write || writes);
                 (known.in_doubt_since, known.has_failed) = (None, false);
-                known.refused_since = None;
             }
             Err(Error::KeyRefused(_)) => self.note_refusal(key),
             Err(_) if !writes && self.is_long_in_doubt(key, sent).await => {
@@ -204,15 +197,6 @@ impl CustomerKeys {
     pub(crate) fn note_refusal(&self, key: &CustomerKey) {
         if let Some(known) = self.known.lock().get_mut(key) {
             (known.accepted_at, known.can_write) = (None, false);
-            known.refused_since.get_or_insert(self.host.now());
-        }
-    }
-
-    /// Tries to write a canary afresh that has long been refused. Only an old version of its key may be disabled.
-    pub async fn renew_canary(&self, key: &Arc<CustomerKey>) {
-        let refused_since = self.known.lock().get(key).and_then(|it| it.refused_since);
-        if refused_since.is_some_and(|it| self.host.now() >= it + TIME_BEFORE_RENEWAL) {
-            let _ = self.host.timeout(RENEWAL_TIMEOUT, canary::renew(&self.bucket, key)).await;
         }
     }
 

@@ -72,10 +72,7 @@ fn key_of(replica: &Replica) -> Encryption {
 async fn check(registry: &Registry, key: Arc<CustomerKey>, names: Vec<Name>) {
     match registry.context.keys.try_key(&key, false).await {
         Ok(()) => names.iter().for_each(|name| reopen(registry, name)),
-        Err(Error::KeyRefused(_)) => {
-            names.iter().for_each(|name| wipe(registry, name, &key));
-            registry.context.keys.renew_canary(&key).await;
-        }
+        Err(Error::KeyRefused(_)) => names.iter().for_each(|name| wipe(registry, name, &key)),
         // An outage says nothing of the key.
         Err(_) => {}
     }

@@ -27,26 +27,15 @@ pub fn fingerprint(key: &CustomerKey) -> u128 {
     u128::from_be_bytes(*digest(&SHA256, &encoded).as_ref().first_chunk().expect("it has 32 bytes"))
 }
 
-fn path(key: &CustomerKey) -> String {
-    format!("{CANARIES}{:032x}", fingerprint(key))
-}
-
 /// Reads the canary of `key`. It is first written if `writes`, or if there is none.
 pub async fn try_key(bucket: &Bucket, key: &Arc<CustomerKey>, writes: bool) -> Result<(), Error> {
-    let path = path(key);
+    let path = format!("{CANARIES}{:032x}", fingerprint(key));
     if !writes && bucket.get(&path).await.map_err(unreachable)?.is_some() {
         return Ok(());
     }
     let encrypting = bucket.encrypting(&Some(key.clone()))?;
     encrypting.put(&path, envelope::encode(&Canary {})).await.map_err(unreachable)?;
     bucket.get(&path).await.map(drop).map_err(unreachable)
-}
-
-/// Tries once to put the canary under the present version of `key`. Its next read shows whether that has worked.
-pub async fn renew(bucket: &Bucket, key: &Arc<CustomerKey>) {
-    if let Ok(encrypting) = bucket.encrypting(&Some(key.clone())) {
-        is_stored_at_once(&encrypting, &path(key)).await;
-    }
 }
 
 /// Whether the store answers a read beside the canaries that needs no customer's key.
