@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
+There are 657: 21 open, 24 partly fixed, 611 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -16,26 +16,29 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [twin_refused_by_key_is_applied](twin_refused_by_key_is_applied.md) | partly fixed | lost data | After a call had ended with a 424, its late first attempt undid a later write |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [cursor_skips_row](cursor_skips_row.md) | open | wrong answer | A row that `ANN` misses on its page comes on no later one |
-| [curve_hides_overflow](curve_hides_overflow.md) | partly fixed | wrong answer | An overflow under `Saturate` or `Decay` gave a wrong score with a 200 |
 | [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
 | [offset_pages_shift](offset_pages_shift.md) | open | wrong answer | `ANN` pages by `offset` can repeat or skip a row with no write |
 | [old_roster](old_roster.md) | partly fixed | wrong answer | A frozen node that reaches no peer answers from old state if the roster and its floor are both put back |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
+| [resent_write_is_never_counted](resent_write_is_never_counted.md) | open | wrong answer | A write whose resend alone is answered counts no bytes in the usage |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries while it reaches no peer |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
 | [purge_is_blind](purge_is_blind.md) | partly fixed | security | A purge is said to be done beside copies that Freshet cannot see |
 | [fanout_kills_all](fanout_kills_all.md) | open | crash or hang | A query across namespaces that could crash a node would crash them all |
-| [insisting_client_kills](insisting_client_kills.md) | open | crash or hang | A client that never stops resending a deadly request keeps killing nodes |
+| [insisting_client_kills](insisting_client_kills.md) | partly fixed | crash or hang | A client that never stops resending a deadly request keeps killing nodes |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
+| [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | open | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
 | [misled_pair_stops_sound_node](misled_pair_stops_sound_node.md) | open | lost service | Two nodes on a copy of the bucket stop the one that is still on the original |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
+| [new_keys_refused_after_revoked_deletion](new_keys_refused_after_revoked_deletion.md) | open | lost service | For a day after a deletion under a revoked key, the name refuses new keys that have no count |
+| [old_canary_shuts_sound_namespace](old_canary_shuts_sound_namespace.md) | open | lost service | A canary under a disabled version of a key shuts the key's newer namespaces |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
-| [slow_clock_refuses_past_as_of](slow_clock_refuses_past_as_of.md) | open | lost service | An owner whose clock is over 5 s slow refuses a recent `as_of` as being in the future |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [two_losses_after_a_restart](two_losses_after_a_restart.md) | partly fixed | lost service | Two losses just after the survivor has rejoined across a split need an operator |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
+| [woken_router_refuses_new_write](woken_router_refuses_new_write.md) | open | lost service | A router that has just woken from a freeze can refuse a new write with a 503 |
 | [carried_backup_keeps_deleted_rows](carried_backup_keeps_deleted_rows.md) | open | broken promise | A namespace that backups carry forward keeps its deleted rows there |
 | [deleted_rows_still_fill_quota](deleted_rows_still_fill_quota.md) | partly fixed | broken promise | Deleted rows filled a quota, and can still be billed |
 | [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
@@ -50,7 +53,6 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | open | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
 | [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
-| [sweeps_fall_behind](sweeps_fall_behind.md) | partly fixed | broken promise | Under a fast churn of names, deleted rows outlast their deadline |
 | [ack_after_rollback](ack_after_rollback.md) | fixed | lost data | An owner went on acknowledging writes after its namespace had been rolled back |
 | [adopt_turns_features_off](adopt_turns_features_off.md) | fixed | lost data | The repair of an old roster turned features off, and so undo |
 | [async_delete_applied_twice](async_delete_applied_twice.md) | fixed | lost data | One deletion by the asynchronous Python SDK took effect twice, and erased acknowledged writes |
@@ -81,6 +83,7 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [erase_takes_tenant_that_once_read](erase_takes_tenant_that_once_read.md) | fixed | lost data | An erasure guessed whose an inner prefix was, and took or left the wrong rows |
 | [failed_import_claims_any_namespace](failed_import_claims_any_namespace.md) | fixed | lost data | After a run that wrote nothing, `import --all` overwrote a live namespace |
 | [failed_restore_pins_old_backup](failed_restore_pins_old_backup.md) | fixed | lost data | A restore that had failed made a later one bring back an old backup |
+| [failed_sync_passes_for_success](failed_sync_passes_for_success.md) | fixed | lost data | A backup succeeded though every sync of a folder had failed |
 | [fast_clock_revives_token](fast_clock_revives_token.md) | fixed | lost data | A deferred deletion took a second namespace, if its issuer's clock was fast |
 | [feature_is_on_before_nodes_know](feature_is_on_before_nodes_know.md) | fixed | lost data | A deletion just after `format-6` was turned on could not be undone |
 | [folder_is_not_synced](folder_is_not_synced.md) | fixed | lost data | A backup or an erasure in a folder reported success before it was durable |
@@ -92,6 +95,7 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [glob_and_accents](glob_and_accents.md) | fixed | lost data | In a glob, `?` and classes matched bytes, so a delete removed rows with accents that it should have kept |
 | [head_of_another_cluster](head_of_another_cluster.md) | fixed | lost data | The head of a namespace of the same name in another cluster was believed, and passed `verify` |
 | [idle_namespace_cannot_be_undeleted](idle_namespace_cannot_be_undeleted.md) | fixed | lost data | One deleted row that was due to be purged ended the time to undelete |
+| [idle_resend_is_forgotten](idle_resend_is_forgotten.md) | fixed | lost data | A late resend was applied five minutes after a higher count had found nothing to do |
 | [import_believes_forged_metadata](import_believes_forged_metadata.md) | fixed | lost data | An import took a gateway's JSON for a namespace's metadata, and then cut times without a word |
 | [import_changes_values](import_changes_values.md) | fixed | lost data | `freshet import` cut times to milliseconds and made NaN null, and reported success |
 | [import_drops_rows](import_drops_rows.md) | fixed | lost data | `freshet import` dropped rows and columns of a CSV file, and reported success |
@@ -127,6 +131,7 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [quiet_owner_forgives_rollback](quiet_owner_forgives_rollback.md) | fixed | lost data | An owner that found its log and its floor rolled back left no sign of that |
 | [quoted_cell_becomes_null](quoted_cell_becomes_null.md) | fixed | lost data | A quoted empty string in CSV became null |
 | [removal_by_hand_destroys_hold](removal_by_hand_destroys_hold.md) | fixed | lost data | The manual's removal by hand destroyed a legal hold |
+| [repeated_schema_change_is_lost](repeated_schema_change_is_lost.md) | fixed | lost data | A change of the schema got a 200 and did nothing, if it had lately been refused |
 | [replaced_node_drops_usage](replaced_node_drops_usage.md) | fixed | lost data | A replaced node dropped its usage |
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
 | [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |
@@ -163,8 +168,10 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [wrong_clock_misdates_backup](wrong_clock_misdates_backup.md) | fixed | lost data | A wrong clock misdated a backup |
 | [absent_after_undelete](absent_after_undelete.md) | fixed | wrong answer | `as_of` said that a namespace had been deleted, at a time when it had been brought back |
 | [address_serves_another_key](address_serves_another_key.md) | fixed | wrong answer | A deferred change's address served another key, named no actor, and left a path prefix |
+| [applied_write_told_not_found](applied_write_told_not_found.md) | fixed | wrong answer | A keyed resend got a 404, though its first attempt had been applied |
 | [as_of_misses_write_in_flight](as_of_misses_write_in_flight.md) | fixed | wrong answer | Two holds as of one time had different rows |
 | [at_falls_back_to_spared_backup](at_falls_back_to_spared_backup.md) | fixed | wrong answer | `--at` took an older backup in the place of one that was removed |
+| [at_skips_deleted_catalog](at_skips_deleted_catalog.md) | fixed | wrong answer | `--at` gave an older backup once a damaged catalog was deleted |
 | [backup_has_write_that_is_lost](backup_has_write_that_is_lost.md) | fixed | wrong answer | A backup silently held an unacknowledged write that the cluster never showed |
 | [backup_misses_spare_behind_seals](backup_misses_spare_behind_seals.md) | fixed | wrong answer | Two more readers of the log missed an entry's spare key |
 | [backup_mixes_two_instants](backup_mixes_two_instants.md) | fixed | wrong answer | A backup had a write, but not a setting that was made before it |
@@ -177,6 +184,7 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [creation_stamp_moves](creation_stamp_moves.md) | fixed | wrong answer | A takeover just after a creation moved `created_at`, and `as_of` refused the first state |
 | [csv_list_of_codes_becomes_floats](csv_list_of_codes_becomes_floats.md) | fixed | wrong answer | DuckDB's list of strings `[1.10, 3.20]` was imported as floats |
 | [csv_list_of_codes_still_changes](csv_list_of_codes_still_changes.md) | fixed | wrong answer | A CSV list of codes such as `[008.45]` or `[12E3]` became floats |
+| [curve_hides_overflow](curve_hides_overflow.md) | fixed | wrong answer | An overflow under `Saturate` or `Decay` gave a wrong score with a 200 |
 | [damaged_seal_lists_a_name](damaged_seal_lists_a_name.md) | fixed | wrong answer | A damaged seal made the list call show a namespace that never existed |
 | [datetime_in_filter](datetime_in_filter.md) | refuted | wrong answer | A time in a filter is cut to milliseconds, so `Lt` of `00:00:00.0005` leaves out a row at `00:00:00` |
 | [deadline_omits_log](deadline_omits_log.md) | fixed | wrong answer | A purge's `deadline` was null while the log held a deleted row |
@@ -309,9 +317,11 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [branch_leaves_its_key](branch_leaves_its_key.md) | fixed | security | A branch could ask to do without its source's key |
 | [canary_has_another_key_version](canary_has_another_key_version.md) | fixed | security | A revocation was missed after a key's rotation |
 | [copy_drops_attributes_without_right](copy_drops_attributes_without_right.md) | fixed | security | A key that may not delete dropped attributes by a copy |
+| [copy_drops_vector_of_same_name](copy_drops_vector_of_same_name.md) | fixed | security | A key that may not delete replaced a vector by a copy |
 | [empty_array](empty_array.md) | fixed | security | An empty array became null if it was the first value of its attribute |
 | [erase_misses_folders](erase_misses_folders.md) | fixed | security | `backups erase` left rows on a store that lists folder by folder |
 | [failed_log_line_kills_its_task](failed_log_line_kills_its_task.md) | fixed | security | A log that failed ended vital loops, and one that stalled hung the node |
+| [failing_key_version_is_missed](failing_key_version_is_missed.md) | fixed | security | A disabled version of a key was missed if the store answered with a 5xx |
 | [first_write_drops_key](first_write_drops_key.md) | fixed | security | A first write with a customer's key and no rows threw the key away |
 | [gap_revives_revoked_key](gap_revives_revoked_key.md) | fixed | security | A gap in the key file gave a revoked key the next entry's rights |
 | [groups_return_rows_unaudited](groups_return_rows_unaudited.md) | fixed | security | Groups and the recall call returned rows that were not logged |
@@ -327,12 +337,15 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [reader_keeps_departed_prefix_open](reader_keeps_departed_prefix_open.md) | fixed | security | A read key kept a departed tenant's prefix open to newcomers |
 | [refusal_is_stored_without_key](refusal_is_stored_without_key.md) | fixed | security | A refused first write's value was stored without the customer's key |
 | [rename_opens_inner_tenant](rename_opens_inner_tenant.md) | fixed | security | Handing a prefix over opened other tenants, and some passed unasked |
+| [renamed_reader_opens_departed_prefix](renamed_reader_opens_departed_prefix.md) | fixed | security | A read key with `inherits` opened a departed tenant's prefix |
+| [resumed_restore_ignores_rekey](resumed_restore_ignores_rekey.md) | fixed | security | A resumed restore succeeded, with a namespace under the old key |
 | [resumed_restore_keeps_old_key](resumed_restore_keeps_old_key.md) | fixed | security | A resumed restore left segments under the old key |
 | [returning_tenant_gets_heirs_rows](returning_tenant_gets_heirs_rows.md) | fixed | security | A prefix's earlier tenant, or its heir, got a later tenant's rows |
 | [revocation_is_missed](revocation_is_missed.md) | fixed | security | A revocation in other words was taken for an outage |
 | [revoked_key](revoked_key.md) | fixed | security | A revoked key could read and delete for two hours, by sending its body slowly |
 | [revoked_key_leaves_prefix_open](revoked_key_leaves_prefix_open.md) | fixed | security | A revoked read key opened another tenant's prefix to its tenant's write key |
 | [revoked_prefix_is_given_away](revoked_prefix_is_given_away.md) | fixed | security | A new tenant silently got a revoked tenant's prefix and rows |
+| [rival_restore_leaves_other_key](rival_restore_leaves_other_key.md) | fixed | security | A rival restore left rows outside the customer's key |
 | [store_echoes_token_into_log](store_echoes_token_into_log.md) | fixed | security | A session token that the store echoed reached the log |
 | [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
 | [tools_key_becomes_admin_key](tools_key_becomes_admin_key.md) | fixed | security | A client's key that was left in a shell became a node's admin key |
@@ -428,6 +441,7 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [given_up_openings_never_end](given_up_openings_never_end.md) | fixed | lost service | After an outage, small nodes read logs without end |
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
 | [handover_not_seen_in_head](handover_not_seen_in_head.md) | fixed | lost service | A successor that was not told of its handover no longer recognised it in the head |
+| [idle_revoked_connections_block_tenant](idle_revoked_connections_block_tenant.md) | fixed | lost service | A revoked key's idle connections kept its tenant's places |
 | [idle_spread_namespace_searched_alone](idle_spread_namespace_searched_alone.md) | fixed | lost service | The first query to an idle spread namespace was searched by one node alone |
 | [import_window_overestimated](import_window_overestimated.md) | fixed | lost service | An import that took its link for faster than it was gave up |
 | [indexer_witness_blocks_failover](indexer_witness_blocks_failover.md) | fixed | lost service | When only an indexer bridged a partition, nobody was evicted and nothing was relayed |
@@ -438,6 +452,7 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [key_takes_impossible_prefix](key_takes_impossible_prefix.md) | fixed | lost service | `freshet key` made a key that reached nothing |
 | [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
 | [keywords_scored_every_row](keywords_scored_every_row.md) | fixed | lost service | A keyword query scored every row until it had found enough |
+| [killed_erase_and_damaged_catalog_stop_backups](killed_erase_and_damaged_catalog_stop_backups.md) | fixed | lost service | A killed erasure and a damaged catalog stopped all backups |
 | [kms_reads_back](kms_reads_back.md) | fixed | lost service | Under S3's encryption with KMS, a write took twice as long |
 | [large_refill_is_refused](large_refill_is_refused.md) | fixed | lost service | Deferring repeats failed some calls that had worked |
 | [last_write_stays](last_write_stays.md) | fixed | lost service | Every namespace kept its last write in memory, until the node refused every tenant |
@@ -498,6 +513,8 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [requests_set_a_backlog_aside](requests_set_a_backlog_aside.md) | fixed | lost service | A sound namespace was set aside because requests held its new owner's memory |
 | [restarts_starve_purge](restarts_starve_purge.md) | fixed | lost service | A purge never ended while its namespace changed owner more often than every 40 s |
 | [restored_types](restored_types.md) | fixed | lost service | A restored backup did not serve namespaces with names such as `cases.json` |
+| [reused_name_starves_purge](reused_name_starves_purge.md) | fixed | lost service | Restarts kept a purge from ending if its namespace was deleted or filled meanwhile |
+| [revoked_hold_fails_prefix_search](revoked_hold_fails_prefix_search.md) | fixed | lost service | A hold that could not be read failed every query by its prefix |
 | [revoked_key_keeps_connections](revoked_key_keeps_connections.md) | fixed | lost service | A revoked key's clients kept its tenant's connections |
 | [roster_reads_keep_store_saturated](roster_reads_keep_store_saturated.md) | fixed | lost service | Reads of the roster kept a slow store saturated |
 | [router_zone_is_no_sponsor](router_zone_is_no_sponsor.md) | fixed | lost service | A zone of routers gave no sponsor |
@@ -509,7 +526,9 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [short_of_memory_sticks](short_of_memory_sticks.md) | fixed | lost service | A node stayed short of memory for minutes after the memory had been freed |
 | [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
 | [sleeper_loses_its_pulse](sleeper_loses_its_pulse.md) | fixed | lost service | A node that was away for hours never served again if no peer was left |
+| [slow_clock_refuses_past_as_of](slow_clock_refuses_past_as_of.md) | fixed | lost service | An owner whose clock was over 5 s slow refused a recent `as_of` as being in the future |
 | [slow_key_starves_its_tenant](slow_key_starves_its_tenant.md) | fixed | lost service | A key with a low rate stopped its tenant's other keys |
+| [slow_link_restarts_upload](slow_link_restarts_upload.md) | fixed | lost service | Over a very slow link, a restore sent each part three times, and did not end |
 | [slow_link_stops_restore](slow_link_stops_restore.md) | fixed | lost service | A restore never stored a large segment over a slow link |
 | [slow_namespace_refuses_other_searches](slow_namespace_refuses_other_searches.md) | fixed | lost service | Stuck namespaces got their key's other queries across namespaces refused |
 | [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
@@ -530,12 +549,14 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [trial_dropped_while_failing](trial_dropped_while_failing.md) | fixed | lost service | A node that could not read segments went back to work after 30 s |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
 | [unfenced_waits_for_ever](unfenced_waits_for_ever.md) | fixed | lost service | The 503 that asks for `freshet fence` took 10 to 25 s |
+| [unrecorded_opening_sets_aside](unrecorded_opening_sets_aside.md) | fixed | lost service | A sound namespace was set aside, though each of its owners had loaded it |
 | [upgrade_refuses_keywords](upgrade_refuses_keywords.md) | fixed | lost service | After an upgrade, a large idle namespace refused keyword queries |
 | [upload_note_too_long](upload_note_too_long.md) | fixed | lost service | On MinIO, no segment of 32 MiB or more could be saved |
 | [uploads_void_every_key](uploads_void_every_key.md) | fixed | lost service | A node that was out of file descriptors refused every key |
 | [verify_excuses_old_head](verify_excuses_old_head.md) | fixed | lost service | `verify` found no damage in a head that had gone back |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
+| [abandoned_fanout_names_nothing](abandoned_fanout_names_nothing.md) | fixed | broken promise | An abandoned query across namespaces was logged without their names |
 | [abandoned_snapshot_delays_purge](abandoned_snapshot_delays_purge.md) | fixed | broken promise | An abandoned query across namespaces kept deleted rows on a cache disk past their deadline |
 | [across_refuses_both_metrics](across_refuses_both_metrics.md) | fixed | broken promise | Across namespaces, an unrelated vector made either `distance_metric` a 400 |
 | [azure_parts_stay](azure_parts_stay.md) | fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
@@ -547,6 +568,7 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [copy_keeps_deleted_id](copy_keeps_deleted_id.md) | fixed | broken promise | A copy kept a deleted id for 3.5 hours where its source had an hour |
 | [copy_resets_settings](copy_resets_settings.md) | fixed | broken promise | A copy ended its destination's pinning and its own time to purge |
 | [crop_counts_spellings](crop_counts_spellings.md) | fixed | broken promise | `max_chars` takes the spellings of one word for different matches |
+| [damaged_image_stops_erasure](damaged_image_stops_erasure.md) | fixed | broken promise | A damaged image of `docs.versions` stopped an erasure |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
 | [deposed_claimant_raises_alert](deposed_claimant_raises_alert.md) | fixed | broken promise | A node that is deposed while it opens a namespace can report it as damaged |
@@ -565,9 +587,11 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [failed_export_is_unmarked](failed_export_is_unmarked.md) | fixed | broken promise | An export that never reached a node left a file that an import accepted |
 | [fetch_gets_second_token](fetch_gets_second_token.md) | fixed | broken promise | A fetch that was turned away could be deferred again, under a new key |
 | [fetch_returns_another_request_id](fetch_returns_another_request_id.md) | fixed | broken promise | The fetch of a deferred change was answered with the first request's id |
+| [first_write_under_failing_key](first_write_under_failing_key.md) | fixed | broken promise | A first write under a key that the store refused with a 503 never got a 424 |
 | [follower_unaware_of_itself](follower_unaware_of_itself.md) | fixed | broken promise | A ready follower does not answer for an absent owner until a query has gone through its node |
 | [forged_abort](forged_abort.md) | fixed | broken promise | A gateway's 200 passed for an aborted upload, whose parts then stayed for ever |
 | [frozen_put_stays](frozen_put_stays.md) | fixed | broken promise | Rows that a frozen owner uploaded on waking were never purged |
+| [full_folder_stops_keep](full_folder_stops_keep.md) | fixed | broken promise | One refused file stopped `--keep` |
 | [fuzz_evidence](fuzz_evidence.md) | fixed | broken promise | A failure of the fuzz tests left neither its seed nor its output behind |
 | [guide_loses_its_indexer](guide_loses_its_indexer.md) | fixed | broken promise | The operations guide's first commands could start a cluster with no indexer |
 | [import_keeps_dropped_column](import_keeps_dropped_column.md) | fixed | broken promise | A misspelt `--drop-column` failed an import of NDJSON only after the column was in |
@@ -582,6 +606,7 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [leaver_reports_a_copy](leaver_reports_a_copy.md) | fixed | broken promise | A process that was stopping logged that its bucket was a copy |
 | [loans_in_a_circle](loans_in_a_circle.md) | fixed | broken promise | Legal holds that were made of each other kept their rows for ever |
 | [long_past_cannot_be_copied](long_past_cannot_be_copied.md) | fixed | broken promise | A past of many small writes could not be copied |
+| [lost_image_hides_files_from_keep](lost_image_hides_files_from_keep.md) | fixed | broken promise | A deleted image hid its files from `--keep` |
 | [newcomer_waits_for_its_sweep](newcomer_waits_for_its_sweep.md) | fixed | broken promise | A query through a node that had just joined waited for that node's own sweep |
 | [null_vector_across](null_vector_across.md) | fixed | broken promise | Across namespaces, a filter for rows that lack a vector got a 400 |
 | [old_owner_collects_a_restore_point](old_owner_collects_a_restore_point.md) | fixed | broken promise | During an upgrade, `verify` called a sound namespace damaged |
@@ -603,9 +628,12 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [reads_wait_into_an_outage](reads_wait_into_an_outage.md) | fixed | broken promise | A read that was under way as an outage began waited up to 20 s for its 503 |
 | [refusal_has_no_request_id](refusal_has_no_request_id.md) | fixed | broken promise | Early refusals had no request id |
 | [refused_copy_logged_as_done](refused_copy_logged_as_done.md) | fixed | broken promise | The audit log showed a refused copy in the background as done |
+| [refused_fetch_names_nothing](refused_fetch_names_nothing.md) | fixed | broken promise | The denial of an SDK's deletion was logged with no operation, namespace or actor |
+| [refused_write_makes_typo_match](refused_write_makes_typo_match.md) | fixed | broken promise | A refused request made a mistyped name match |
 | [rekey_matches_nothing](rekey_matches_nothing.md) | fixed | broken promise | A mistyped `--rekey` was ignored |
 | [removed_hold_blocks_erasure](removed_hold_blocks_erasure.md) | fixed | broken promise | After a hold was removed by hand, its source's purge never ended |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
+| [restores_late_put_outlives_purge](restores_late_put_outlives_purge.md) | fixed | broken promise | A purge gave a restore's late PUT no time to land, if that restore had been finished |
 | [revoked_hold_cannot_be_lifted](revoked_hold_cannot_be_lifted.md) | fixed | broken promise | A legal hold could not be lifted once its key was revoked |
 | [rollback_refuses_patch_of_reused_name](rollback_refuses_patch_of_reused_name.md) | fixed | broken promise | After a rollback, an attribute with a dropped vector's name could not be patched |
 | [salvage_stops_at_a_seal](salvage_stops_at_a_seal.md) | fixed | broken promise | The guide's steps did not get back writes from an epoch that the true history had sealed |
@@ -622,9 +650,12 @@ There are 626: 18 open, 25 partly fixed, 582 fixed, 1 refuted.
 | [steps_cannot_be_stopped](steps_cannot_be_stopped.md) | fixed | broken promise | Sorting a million values went on after its client had hung up |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
+| [sweeps_fall_behind](sweeps_fall_behind.md) | fixed | broken promise | Under a fast churn of names, deleted rows outlasted their deadline, and markers and receipts piled up |
+| [sweeps_miss_unlisted_name](sweeps_miss_unlisted_name.md) | fixed | broken promise | On SeaweedFS, no sweep visited `docs.versions` |
 | [undelete_doubles_purge_deadline](undelete_doubles_purge_deadline.md) | fixed | broken promise | After an undeletion, a deleted row stayed for a second retention |
 | [undo_misses_spare](undo_misses_spare.md) | fixed | broken promise | `as_of` and `undelete` gave a 500, though a spare key still held the entry |
 | [upgrade_replaces_namespace_for_tools](upgrade_replaces_namespace_for_tools.md) | fixed | broken promise | In a rolling upgrade, the tools said that a namespace had been replaced |
+| [verify_fails_on_empty_backup](verify_fails_on_empty_backup.md) | fixed | broken promise | `verify` failed on a backup of no namespaces |
 | [verify_names_a_sound_piece](verify_names_a_sound_piece.md) | fixed | broken promise | `verify --backup` named a sound object in place of the damaged one |
 | [verify_passes_a_lost_past](verify_passes_a_lost_past.md) | fixed | broken promise | `verify` passed a namespace whose kept past was lost |
 | [verify_passes_lost_floor](verify_passes_lost_floor.md) | fixed | broken promise | `freshet verify` said nothing of a lost floor, or of a lost or corrupt object under `names/` |
