@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Harm:** lost service
-- **Workaround:** Keep the old versions
+- **Workaround:** Keep the old versions.
 - **Found by:** an independent tester of keys
 - **Test:** `a_canary_under_a_disabled_version_does_not_shut_a_newer_namespace_for_good` in `crates/freshet/tests/cluster/refused_keys.rs`
 - **Left:** All of it. Nothing is lost.

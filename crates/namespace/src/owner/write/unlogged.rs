@@ -17,6 +17,7 @@ use freshet_format::ObjectId;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::features::FORMAT_7;
+use freshet_storage::head::Head;
 use freshet_storage::head::{Deletion, ReceiptsInfo};
 use freshet_storage::receipts::Receipt;
 use freshet_storage::retention::purging::PurgeRequest;
@@ -287,7 +288,7 @@ fn date_of_purge(context: &Context) -> Option<i64> {
 fn update_metadata(context: &Context, head: &mut Head, update: MetadataUpdate) {
     head.update_metadata(update);
     if let (Some(_), Some(contents)) = (update.retention, &head.contents) {
-        let period = chosen_period(&tenure.context, &head.properties).unwrap_or_default();
+        let period = chosen_period(context, &head.properties).unwrap_or_default();
         head.restore_points.set_period(contents, period);
     }
 }
