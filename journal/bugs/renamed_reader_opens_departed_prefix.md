@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent tester of keys
-- **Test:** `a_reader_that_inherits_opens_no_departed_tenants_prefix_to_others` in `crates/server/src/keys/tests.rs`
+- **Test:** `a_reader_that_inherits_opens_no_departed_tenants_prefix_to_others`, `a_reader_of_a_shorter_prefix_takes_over_nothing_that_it_inherits` and `a_readers_revoked_entry_is_no_handover_though_no_node_saw_it_in_force` in `crates/server/src/keys/tests.rs`
 
 ## How it showed
 
@@ -21,3 +21,9 @@ Only a tenant that may write there takes a prefix over. A reader with `inherits`
 ## Cost
 
 The old name of a renamed reader can be given a key again. A handover that an earlier build has saved under `prefixes/` stays.
+And [a renamed reader can keep new tenants out](renamed_desk_shuts_out_new_tenants.md).
+
+## Attempts to break it
+
+An independent tester found two more places that counted a reader's handover: for a longer prefix (wide_reader_takes_over_inner_prefix), and for
+its revoked entry (unseen_reader_opens_departed_prefix). Both were mended.

@@ -76,7 +76,8 @@ impl Prefixes {
     }
 
     /// Makes the tenant of `grant` a holder of `prefix`, and counts a handover if it inherits from the latest.
-    fn admit(&mut self, grant: &Grant, prefix: &str) {
+    /// A revoked entry does not say whether it could write, but its tenant's other keys may show that it `only_reads`.
+    fn admit(&mut self, grant: &Grant, prefix: &str, only_reads: bool) {
         let holders = self.0.entry(prefix.into()).or_default();
         let (handovers, is_new) = (most_handovers(holders), !holders.contains_key(&grant.tenant));
         holders.entry(grant.tenant).or_insert(Terms { handovers, ..Terms::default() }).note(grant);
@@ -87,7 +88,8 @@ impl Prefixes {
                 && (grant.is_or_inherits(tenant) || is_new && grant.overwrites())
         };
         // An heir that only reads is a guest. As the last holder, it would keep the prefix open to newcomers.
-        let takes_over = if grant.is_valid() { holders[&grant.tenant].writes } else { is_new };
+        let takes_over =
+            if grant.is_valid() { holders[&grant.tenant].writes } else { is_new && !only_reads };
         if takes_over && holders.iter().any(hands_over) {
             for (_, terms) in
                 holders.iter_mut().filter(|it| it.1.is_present || *it.0 == grant.tenant)
@@ -100,7 +102,7 @@ impl Prefixes {
     /// Counts a handover of each longer prefix that is inherited with one of those `given`.
     fn inherit_within(&mut self, given: &[(&Grant, &String)]) {
         let mut heirs = Vec::new();
-        for (grant, short) in given.iter().filter(|(grant, _)| grant.is_valid()) {
+        for (grant, short) in given.iter().filter(|(grant, _)| grant.may_write()) {
             let handovers_of = |tenant| Some(self.0.get(*short)?.get(&tenant)?.handovers);
             let has_replaced = |tenant| {
                 handovers_of(tenant).is_some_and(|it| Some(it) < handovers_of(grant.tenant))
@@ -151,7 +153,14 @@ impl Prefixes {
         }
         given.retain(|(grant, prefix)| !self.would_inherit(grant, prefix));
         given.sort_by_key(|(grant, _)| (!grant.inherits.is_empty(), grant.is_valid()));
-        given.iter().for_each(|(grant, prefix)| self.admit(grant, prefix));
+        let having = |right: fn(&Grant) -> bool| {
+            let all = given.iter().filter(|(grant, _)| right(grant));
+            BTreeSet::from_iter(all.map(|(grant, prefix)| (grant.tenant, *prefix)))
+        };
+        let readers = &having(Grant::is_valid) - &having(Grant::may_write);
+        for &(grant, prefix) in &given {
+            self.admit(grant, prefix, readers.contains(&(grant.tenant, prefix)));
+        }
         self.inherit_within(&given);
         for (grant, prefix) in given.iter().filter(|_| is_sound) {
             self.terms(prefix, grant.tenant).is_exclusive = false;

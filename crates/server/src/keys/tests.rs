@@ -406,6 +406,44 @@ fn a_reader_that_inherits_opens_no_departed_tenants_prefix_to_others() {
     }
 }
 
+fn grant_to(name: &str, access: Access, prefix: &str) -> Grant {
+    Grant::new(name, access, prefixes(&[prefix])).unwrap()
+}
+
+#[test]
+fn a_reader_of_a_shorter_prefix_takes_over_nothing_that_it_inherits() {
+    let keys = Keys::new(None, None).unwrap();
+    let desk = grant_to("desk", Access::Read, "a.").inheriting(vec!["old".into()]);
+    let heir = grant_to("heir", Access::Write, "a.b.").inheriting(vec!["old".into()]);
+    assert!(last_reaches(&keys, &[&grant_to("old", Access::Write, "a.b.")], "a.b.1"));
+    assert!(last_reaches(&keys, &[&desk], "a.b.1"));
+    assert!(!last_reaches(&keys, &[&desk, &grant_to("desk", Access::Write, "a.")], "a.b.1"));
+    assert!(last_reaches(&keys, &[&desk, &heir], "a.b.1"));
+}
+
+#[test]
+fn a_readers_revoked_entry_is_no_handover_though_no_node_saw_it_in_force() {
+    let keys = Keys::new(None, None).unwrap();
+    let reader = grant_to("reader", Access::Read, "a.").inheriting(vec!["old".into()]);
+    let first = Grant { access: Access::None, ..reader.clone() };
+    assert!(last_reaches(&keys, &[&grant_to("old", Access::Write, "a.")], "a.1"));
+    assert!(last_reaches(&keys, &[&first, &reader], "a.1"));
+    assert!(!last_reaches(&keys, &[&first, &reader, &grant_to("new", Access::Write, "a.")], "a.1"));
+}
+
+#[test]
+#[should_panic(expected = "known bug renamed_desk_shuts_out_new_tenants")]
+fn renaming_a_reader_closes_nothing_to_new_tenants() {
+    let keys = Keys::new(None, None).unwrap();
+    let reader = |name| Grant { allow_overlap: true, ..grant_to(name, Access::Read, "a.") };
+    let renamed = reader("support").inheriting(vec!["desk".into()]);
+    assert!(last_reaches(&keys, &[&reader("desk")], "a.b.1"));
+    assert!(last_reaches(&keys, &[&renamed], "a.b.1"));
+    let is_open =
+        last_reaches(&keys, &[&renamed, &grant_to("new", Access::Write, "a.b.")], "a.b.1");
+    assert!(is_open, "known bug renamed_desk_shuts_out_new_tenants");
+}
+
 #[test]
 fn heirs_keep_an_inherited_inner_prefix_through_rotations_and_handovers() {
     let writer = |name, prefix| Grant::new(name, Access::Write, prefixes(&[prefix])).unwrap();

@@ -1,0 +1,20 @@
+# After a key that only reads is renamed, new tenants within its prefix get a 403
+
+- **Status:** open
+- **Harm:** lost service
+- **Workaround:** Give their keys `--allow-overlap`.
+- **Found by:** an independent tester of keys
+- **Test:** `renaming_a_reader_closes_nothing_to_new_tenants` in `crates/server/src/keys/tests.rs`
+- **Left:** All of it. It takes an entry that was added by hand, since `freshet key` asks for that flag anyway. That command also asks for it for a further reader of the same prefix.
+
+## How it showed
+
+A support desk read `firm-`, and was renamed with `--inherits`. Every later tenant within `firm-` was refused.
+
+## Cause
+
+A reader's `inherits` [is no longer a handover](renamed_reader_opens_departed_prefix.md), so its old name counts as a tenant that has left.
+
+## Why it is not fixed
+
+The stored claims do not say whether a past holder could write. The fix that caused this was kept, since the hole that it closed was worse.
