@@ -15,4 +15,5 @@ An empty namespace declared the vector `x`. A `--no-delete` key copied into it f
 
 ## Fix
 
-It compares types and dimensions too.
+It compares types and dimensions too. A tester then changed `f32` to `i8` (copy_changes_vectors_element), which is now refused as well.
+The metric and the type of ids are no attributes, and still come from the source.

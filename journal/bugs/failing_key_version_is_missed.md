@@ -1,9 +1,10 @@
 # A disabled version of a key was missed if the store answered with a 5xx
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** security
 - **Found by:** an independent tester of keys
-- **Test:** `a_disabled_version_of_a_key_is_noticed_though_the_store_answers_with_a_503` in `crates/freshet/tests/cluster/customer_keys.rs`
+- **Test:** `a_disabled_version_of_a_key_is_noticed_though_the_store_answers_with_a_503`, `a_disabled_version_of_a_key_is_noticed_though_each_503_is_slow` and `a_namespace_can_be_deleted_while_a_version_of_its_key_fails` in `crates/freshet/tests/cluster/customer_keys.rs`
+- **Left:** While the store answers so, the namespace cannot be deleted. `a_namespace_can_be_deleted_while_a_version_of_its_key_fails` is expected to fail. By reading, a version whose reads each hang for over 4 s is still missed.
 
 ## How it showed
 
@@ -16,8 +17,17 @@ The rule for failures of any kind covered only the canary, which was [under anot
 ## Fix
 
 An object counts as refused if eight reads of it fail in a row, half a second apart, while the store answers a read beside each. The node then drops the namespace.
-Its requests fail as in an outage, and not with a 424.
+Two failures are enough if they take five seconds. Its requests fail as in an outage, and not with a 424.
 
 ## Cost
 
 A namespace under a customer's key loses its caches if the store fails its objects alone for four seconds, just as they are tried.
+With 70% of reads throttled, a tester saw that for four or five of 30 namespaces, each with a false warning. No request failed (throttling_passes_for_revocation).
+
+## Attempts to break it
+
+An independent tester found that eight slow failures outlasted the round of checks (slowly_failing_key_version_is_missed), and that the dropped namespace
+could not be deleted (failing_key_version_blocks_deletion). The first was mended.
+
+For the second, the bucket was told to expect refusals under that namespace, as it is for a failing canary. The opening still did not end, for a reason that was not traced,
+so that was taken out. The fix stays, since serving the rows was worse.

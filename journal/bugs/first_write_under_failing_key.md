@@ -23,5 +23,6 @@ A first attempt compared only once. It gave a 424, which no SDK resends, after a
 
 ## Cost
 
+A client that hangs up meanwhile leaves up to 17 empty canaries behind, which nothing deletes (abandoned_write_leaves_probes).
 Each such write takes 15 s, and up to 35 small requests every 4 s. An outage adds one to each attempt.
 A key service that is down for 15 s can give a write a 424, where reads wait for 30 s.

@@ -19,6 +19,8 @@ use crate::registry::Registry;
 const CONCURRENT_CHECKS: usize = 256;
 /// An object that fails so often in a row, while the store answers other reads, counts as refused.
 const MAX_OBJECT_FAILURES: usize = 8;
+/// Two failures are enough if they take so long, since each round of checks is cut short.
+const MAX_TIME_FAILING: Duration = Duration::from_secs(5);
 const OBJECT_PAUSE: Duration = Duration::from_millis(500);
 
 /// Runs for ever. While no key is in use it does not even wake.
@@ -55,7 +57,11 @@ fn note_use(registry: &Registry, replica: &Replica) {
 
 async fn check_object(registry: &Registry, (key, name, object): (Arc<CustomerKey>, Name, String)) {
     let (host, bucket) = (&registry.context.host, &registry.context.bucket);
-    for _ in 0..MAX_OBJECT_FAILURES {
+    let end = host.now() + MAX_TIME_FAILING;
+    for failures in 0..MAX_OBJECT_FAILURES {
+        if failures > 1 && host.now() >= end {
+            break;
+        }
         match bucket.get_plainly(&object, 0..1).await {
             Err(StoreError::KeyRefused(_)) => break,
             Err(_) if is_store_answering(bucket).await => host.sleep(OBJECT_PAUSE).await,

@@ -409,8 +409,8 @@ async fn a_revocation_is_noticed_though_the_store_does_not_mention_a_key() {
     settled(async || client.send("DELETE", "/v2/namespaces/secret", "").await).await.ok().unwrap();
 }
 
-#[tokio::test]
-async fn a_revocation_is_noticed_though_the_canary_is_under_another_version_of_the_key() {
+/// Has the store refuse a namespace's objects with these `faults`, but not their key's canary.
+async fn disable_a_version(faults: Faults) -> Cluster {
     let cluster = start(1).await;
     let client = cluster.client(0);
     create(&client, "secret", "key-1").await.until_indexed(&client).await;
@@ -419,29 +419,52 @@ async fn a_revocation_is_noticed_though_the_canary_is_under_another_version_of_t
         let path = format!("/_control/objects/{path}");
         cluster.control().send("PUT", &path, "").await.unwrap().ok().unwrap();
     }
-    revoke(&cluster, &["key-1"]).await;
+    cluster.set_faults(&Faults { revoked_keys: vec!["key-1".into()], ..faults }).await.unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn a_revocation_is_noticed_though_the_canary_is_under_another_version_of_the_key() {
+    let cluster = disable_a_version(Faults::default()).await;
+    let client = cluster.client(0);
     until_true("it is noticed", async || status_of_query(&client, "secret").await == 424).await;
     revoke(&cluster, &[]).await;
     until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
 }
 
-#[tokio::test]
-async fn a_disabled_version_of_a_key_is_noticed_though_the_store_answers_with_a_503() {
-    let cluster = start(1).await;
-    let client = cluster.client(0);
-    create(&client, "secret", "key-1").await.until_indexed(&client).await;
-    for path in cluster.objects("canaries/").await.unwrap().keys() {
-        let path = format!("/_control/objects/{path}");
-        cluster.control().send("PUT", &path, "").await.unwrap().ok().unwrap();
-    }
-    let (quirks, revoked_keys) = (vec![Quirk::FailsUnderKeys], vec!["key-1".into()]);
-    cluster.set_faults(&Faults { quirks, revoked_keys, ..Faults::default() }).await.unwrap();
+/// The same with a 503, until the node has noticed.
+async fn fail_under_a_version(faults: Faults) -> Cluster {
+    let cluster = disable_a_version(Faults { quirks: vec![Quirk::FailsUnderKeys], ..faults }).await;
     let log = || std::fs::read_to_string(cluster.node(0).log()).unwrap();
     until_true("it is noticed", async || log().contains("key has been revoked")).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_disabled_version_of_a_key_is_noticed_though_the_store_answers_with_a_503() {
+    let cluster = fail_under_a_version(Faults::default()).await;
+    let client = cluster.client(0);
     let query = client.send("POST", "/v2/namespaces/secret/query", r#"{"top_k":1}"#).await;
     assert!(!query.is_ok_and(|reply| reply.status == 200));
     revoke(&cluster, &[]).await;
     until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug failing_key_version_is_missed")]
+async fn a_namespace_can_be_deleted_while_a_version_of_its_key_fails() {
+    let cluster = fail_under_a_version(Faults::default()).await;
+    let reply = cluster.client(0).send("DELETE", "/v2/namespaces/secret", "").await;
+    assert!(reply.is_ok_and(|it| it.status == 200), "known bug failing_key_version_is_missed");
+}
+
+#[tokio::test]
+async fn a_disabled_version_of_a_key_is_noticed_though_each_503_is_slow() {
+    let latency = Some(Latency::between(1000, 1000));
+    let all = Profile { key_contains: "secret/segments".into(), latency, ..Profile::default() };
+    let cluster = fail_under_a_version(Faults { all, ..Faults::default() }).await;
+    let query = cluster.client(0).query("secret", &json!({"top_k": 1})).await;
+    assert!(!query.is_ok_and(|reply| reply.status == 200));
 }
 
 #[tokio::test]

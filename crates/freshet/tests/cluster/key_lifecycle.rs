@@ -407,6 +407,12 @@ async fn a_key_that_may_not_delete_changes_no_type_by_a_copy() {
         assert_eq!(post(name, schema).await, 200);
         assert_eq!(post(name, json!({"copy_from_namespace": "a-source"})).await, status, "{name}");
     }
+    let (schema, rows) =
+        (json!({"x": {"type": "[2]f16", "ann": true}}), json!([{"id": 1, "x": [1, 2]}]));
+    let halves =
+        json!({"schema": schema, "upsert_rows": rows, "distance_metric": "cosine_distance"});
+    assert_eq!(post("a-halves", halves).await, 200);
+    assert_eq!(post("a-1", json!({"copy_from_namespace": "a-halves"})).await, 403);
 }
 
 #[tokio::test]

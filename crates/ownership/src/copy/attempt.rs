@@ -422,7 +422,7 @@ fn changes_type(name: &str, old: &Schema, new: &Schema) -> bool {
         let vector = schema.vectors.iter().find(|it| it.name == name && !it.dropped);
         let attribute =
             schema.attributes.iter().find(|it| it.name == name && !it.dropped && !it.untyped);
-        (vector.map(|it| it.dimensions), attribute.map(|it| (it.element, it.array)))
+        (vector.map(|it| (it.dimensions, it.precision)), attribute.map(|it| (it.element, it.array)))
     };
     type_in(old) != (None, None) && type_in(old) != type_in(new)
 }
