@@ -442,4 +442,39 @@ A test is called new if it was added after `c9951314`.
 | `1f8aae39` (not marked, new) | A story deletes its source outside the checked history, and requires a 200 | As strict. The old story was wrong, since that history lacked the write |
 | `36df9633`, `c7fc53ad`, `f841e631`, `27db1929` (not marked) | They add tests, of which one is expected to fail | No existing check changed |
 
-The check that a call which got a 424 can be made again, which `a30f7c19` dropped, has since been put back. Nobody else has read that.
+The check that a call which got a 424 can be made again, which `a30f7c19` dropped, has since been put back.
+
+## Since `1bd9b7dc`
+
+Someone who wrote none of these read each, up to `3a645bc3`, and ran none. No test was removed or renamed, and `scripts/test` is unchanged.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `98c51d6b` keep the strict form of the frozen routers' last write as an expected failure | The story moved into a function. A second form writes as soon as the router wakes | Stricter: the first form keeps its timing and its checks |
+| `4672948a` a write beside a paused follower may get a 429 only from a full backlog | A 429 needs 40 unindexed rows just before the write | Stricter. It narrows the excuse left by `167d66e0`. The original allowed no 429, and is said to fail in 3 of 100 seeds with no follower paused |
+| `d212bda5` a copy's head gets its exact refusal before the further restarts too | One more query must get a 500, or a 503 if the head's owner is too new for the roster | Stricter. The merge `bcefc9c1` carried it into the new file unchanged |
+| `32c375e0` a call that got a 424 can be made again, whatever its headers | A new story, with and without a key or a count | Stricter. It puts back the check that `a30f7c19` dropped |
+| `c73ecfe3` tell with sponsors the stories that had avoided them | Three stories are added, and one moved into a function | Stricter: without sponsors, that one has the same plan and steps |
+| `e628a56c` a deletion is held to the time of its own node, where one owned it throughout | The workload and the steward require the owner's time, if the head's owner and epoch are the same before and after | Stricter, and it mends `69863633`. Otherwise they require the shortest time, as before. The allowance for clocks is the same |
+| `664d21b6` let receipts expire before the release that must cost nothing | Receipts last 2 s in that story, where it was five minutes | Stricter: their plain marker had excused every request. Its limits are the same. The next story still purges on time beside receipts that outlast a release, and a new one forbids an opening before they expire |
+| `16bb2fae` an ambush does not stop the operator as if it were a node | If a crash, stop or pause is drawn for a sender outside the fleet, its request fails instead | As strict, and the old harness was wrong: each of the three panicked on that address. No other run draws differently |
+| `e8c20c1f` split four files by subject (not marked) | 30 tests moved to `key_limits.rs`, `other_clusters.rs` and `old_rosters.rs` | As strict: each is the same, letter for letter, with its attributes. Their helpers changed only in visibility, and all three modules are listed |
+| `750836f0` refuse every page of a ranking in which a score is unknown (not marked) | An expected failure must pass, for four rankings, in one namespace and across them. Another test shares a helper | Stricter: it needs a 400, where any error or the right row would do. The other test has the same cases and statuses |
+| `c4e71a54` let the bucket's time of day show that an `as_of` has come (not marked) | An expected failure must pass | Stricter: it needs a 200, where anything but a 400 would do |
+| `f2de105b` count fewer deaths against a harmless request (not marked) | An expected failure must pass. A new one kills the router too | Stricter: the old story has the same steps |
+| `2593720b` spare sweeps the visits for receipts, and note old versions before a write (not marked) | Two expected failures must pass, and the erasure must name old versions. A new one tells that story of Google's store | Stricter: the churn has the same load and deadline |
+| `2593720b` (`planted.patch`) | `release-forgets-purge` follows the code, and so drops a reminder for receipts too | As strict: its staged story has no receipts left at the release. No bug is removed, and the patch still applies |
+| `2dbcc2da`, `d3c8ded9`, `1ef2419b`, `546ed3a2` (not marked) | Three fixtures gain a field that is zero or none. A field of the simulated store is public, and two imports grow. The emulator can plant an object under a customer's key | As strict: no expected value changed, and without the new parameter the emulator acts as before |
+| `1939ea11` leave a refused canary in place again (not marked) | The test that `546ed3a2` added is now an expected failure | **Looser**, on purpose, and the test was not wrong: [its fix was undone](bugs/old_canary_shuts_sound_namespace.md#what-failed). Its steps are the same, and only the wait for the namespace's return may fail. Only a new fix can mend it |
+| `b48b54b6`, `47420521`, `cc515b99`, `463c9974`, `bae972f7`, `483274f6`, `731b8c3b`, `371dc4a8`, `c99b9abc`, `cf37ac70`, `160d5736`, `00e1df68`, `47251fa9` (not marked) | They add tests, of which some are expected to fail | No existing check changed |
+
+Two checkers of promises, which are not in the repository, were adapted to run on `1bd9b7dc`. These rows have every difference from their originals.
+
+| File | What changed | Verdict |
+|---|---|---|
+| `rig.py` the admin key | It is also given as `FRESHET_ADMIN_KEY` | As strict |
+| `clients.py` repeated pins carry a key | They had no header. A pin that finds no connection is now dropped, where it was tried again until it was sent | **Looser**, slightly. The key follows the new 409, though no pin now lacks a header. The dropping is needless, and leaves fewer pins while nodes are down. To mend it, try again while nothing was sent |
+| `judge.py` the 409 for a repeat | It passes for any resend with no header after an attempt in doubt. It had needed two failed nodes | **Looser** than needed: that 409 is only for a repeat that would undo something, and these clients each write their own cell. A node that refused every such resend would pass this check. To mend it, forbid the 409 where the cell is as the write would leave it, as the judge does for an SDK's 503. Stricter for a request with a header |
+| `mixed_judge.py` a query by prefix leaves holds out | It must omit a copy that was made with `read_only` and never lifted. It may show or omit any other read-only copy or restore that was never written | The old judge is now wrong about holds, but this is **looser** than needed. A plain copy that was locked later, and a restore of a namespace that was merely read-only, had to be shown and are still promised that. Nor must it omit a hold that was inherited, restored or locked again, or a locked branch that was never written. To mend it, track [what a hold is](../docs/api/across-namespaces.md) for each version, and allow one answer |
+| `mixed_clients.py` restores that match nothing | A refused `--rekey` is dropped, and "the backup does not hold" ends the retries | As strict: the judge still expects the new key, and that the name was absent during the backup. So either refusal fails if it is untrue |
+| `mixed.py` imports, and the prefix of lost log copies | It imports from its own folder, and takes the prefix from the names in use | As strict: the prefix is still `m-` |
