@@ -157,7 +157,7 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     let base64_vectors = query.vector_encoding.take() == Some(VectorEncoding::Base64);
     let options = ReplyOptions { base64_vectors, multi: query.queries.is_some(), fusion: None };
     let Some(Elements(queries)) = query.queries.take() else {
-        return Ok((QueryRequest(vec![query.into_subquery()?]), options));
+        return Ok((QueryRequest(vec![query.into_subquery()?]).with_probes(), options));
     };
     let mut fusing = None;
     if let Some(raw) = query.rerank_by {
@@ -173,7 +173,10 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     let parse = |raw| parse_part::<Object<QueryBody>>("queries", raw)?.0.into_subquery();
     let mut queries: Vec<Subquery> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
     let fusion = fusing.map(|(raw, offset, limit)| Fusion::parse(raw, &mut queries, offset, limit));
-    Ok((QueryRequest(queries), ReplyOptions { fusion: fusion.transpose()?, ..options }))
+    Ok((
+        QueryRequest(queries).with_probes(),
+        ReplyOptions { fusion: fusion.transpose()?, ..options },
+    ))
 }
 
 /// Parses the body, which may be empty, of a request to measure recall.
@@ -260,7 +263,7 @@ impl QueryBody<'_> {
         if recall_target.is_some() && !is_approximate {
             refuse!("`recall_target` is only for a `rank_by` with `ANN`");
         }
-        Ok(Subquery { filter, metric, recall_target, output, is_fused: false })
+        Ok(Subquery { filter, metric, recall_target, output, is_fused: false, is_probe: false })
     }
 
     fn row_limit(&self) -> Result<(Option<usize>, Option<PerGroup>), Error> {

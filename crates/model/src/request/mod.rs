@@ -31,7 +31,6 @@ pub use declaration::{Declaration, DeclaredType};
 pub use expression::{Expression, Operand};
 pub use joint::JointSchema;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
-pub use overflow::Offsets;
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
     Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,

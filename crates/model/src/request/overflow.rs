@@ -1,34 +1,21 @@
 //! Refuses an answer in which a sum or a score has overflowed. Its numbers would be wrong, and so
 //! would the order of the rows that tie at the greatest float.
 
-use super::{ComputeRequest, OutputRequest, QueryRequest, RankBy, excerpt};
+use super::{Attributes, ComputeRequest, OutputRequest, QueryRequest, RankBy, Subquery, excerpt};
 use crate::{Aggregated, Answer, Computed, Error, Row, refuse};
 
-/// How many rows are still to be skipped in some answers, by their places.
-#[derive(Debug)]
-pub struct Offsets(Vec<(usize, usize)>);
-
 impl QueryRequest {
-    /// A row whose score is unknown ranks first, and so shifts every later page. Each query that can
-    /// have such a row now also asks for those before its page, which [`Self::finish`] drops.
-    pub fn defer_offsets(&mut self) -> Offsets {
-        let mut deferred = Vec::new();
-        for (place, query) in self.0.iter_mut().enumerate() {
-            if let OutputRequest::Rows { rank_by: RankBy::Score(score), offset, limit, .. } =
-                &mut query.output
-                && *offset > 0
-                && score.may_hide_overflow()
-            {
-                *limit = limit.saturating_add(*offset);
-                deferred.push((place, std::mem::take(offset)));
-            }
-        }
-        Offsets(deferred)
+    /// A row whose score is unknown ranks first, and so shifts every later page. So each query that could
+    /// skip such a row gets a *probe*: a further query for its first row, which [`Self::finish`] checks.
+    pub fn with_probes(mut self) -> Self {
+        let probes = Vec::from_iter(self.0.iter().filter_map(probe_of));
+        self.0.extend(probes);
+        self
     }
 
-    /// Checks its final `answers`, and then applies the `offsets`. The sum of one part may overflow
+    /// Checks its final `answers`, and drops those of its probes. The sum of one part may overflow
     /// though that of all does not.
-    pub fn finish(&self, answers: &mut [Answer], offsets: &Offsets) -> Result<(), Error> {
+    pub fn finish(&self, answers: &mut Vec<Answer>) -> Result<(), Error> {
         for (query, answer) in self.0.iter().zip(&*answers) {
             let is_infinite =
                 |it: &Aggregated| matches!(it, Aggregated::Float(it) if !it.is_finite());
@@ -39,13 +26,26 @@ impl QueryRequest {
                 refuse!("a score overflows a float: use lesser weights");
             }
         }
-        for &(place, offset) in &offsets.0 {
-            if let Some(Answer::Rows(rows)) = answers.get_mut(place) {
-                rows.drain(..offset.min(rows.len()));
-            }
-        }
+        answers.truncate(self.0.iter().take_while(|query| !query.is_probe).count());
         Ok(())
     }
+}
+
+fn probe_of(query: &Subquery) -> Option<Subquery> {
+    let OutputRequest::Rows { rank_by: RankBy::Score(score), offset: 1.., .. } = &query.output
+    else {
+        return None;
+    };
+    let output = score.may_hide_overflow().then(|| OutputRequest::Rows {
+        rank_by: RankBy::Score(score.clone()),
+        offset: 0,
+        limit: 1,
+        attributes: Attributes::Only(Vec::new()),
+        per: None,
+        after: None,
+        computed: Vec::new(),
+    })?;
+    Some(Subquery { output, is_fused: false, is_probe: true, ..query.clone() })
 }
 
 fn has_overflowed(output: &OutputRequest, row: &Row) -> bool {

@@ -31,6 +31,8 @@ pub struct Subquery {
     pub output: OutputRequest,
     /// Whether its rows go into a fusion, which keeps their order but not their scores.
     pub is_fused: bool,
+    /// Whether it only [guards another](QueryRequest::with_probes), and is no part of the reply.
+    pub is_probe: bool,
 }
 
 /// An [`Output`] that names its attributes.

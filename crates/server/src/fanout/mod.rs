@@ -68,11 +68,12 @@ async fn answer(
     named: &mut Vec<Name>,
 ) -> Result<Reply, Reply> {
     let (owner, host, accepts_gzip) = (&router.owner, &router.owner.host, request.accepts_gzip);
-    let (QueryAcross { namespaces, ignore_missing, cursors, query }, _) =
+    let (QueryAcross { namespaces, ignore_missing, mut cursors, query }, _) =
         owner.parse(&request, api::parse_query_across).await?;
     let template = Request { body: query.into(), gzipped: false, accepts_gzip: false, ..request };
-    let ((mut request, options), parsed) = owner.parse(&template, api::parse_query).await?;
-    let offsets = request.defer_offsets();
+    let ((request, options), parsed) = owner.parse(&template, api::parse_query).await?;
+    // A probe has none.
+    cursors.resize(request.0.len(), None);
     let names = select(router, grant, &namespaces).await?;
     named.clone_from(&names);
     if !names.iter().all(|name| grant.covers(name)) {
@@ -128,7 +129,7 @@ async fn answer(
         }
         (None, _) => merging::outcome_of_nothing(&plan.request),
     };
-    plan.request.finish(&mut outcome.answers, &offsets)?;
+    plan.request.finish(&mut outcome.answers)?;
 
     let stages = *plan.stages.lock();
     let id_labels = plan.template.lists_ids.then(|| IdLabels::of(&plan.request));

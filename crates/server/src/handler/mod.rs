@@ -15,8 +15,8 @@ use freshet_api as api;
 use freshet_cluster::{Cluster, Standing};
 use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop};
+use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
-use freshet_model::request::{Offsets, QueryRequest};
 use freshet_model::{Error, PurgeChange};
 use freshet_namespace::{Call, Failure, Identity, Presence};
 use freshet_ownership::{Namespaces, ReplicaSet};
@@ -191,8 +191,7 @@ impl Owner {
 
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         self.admission.admit_held(work.share, work.attempt.waited, work.began)?;
-        let ((mut query, options), parsed) = self.parse(work.request, api::parse_query).await?;
-        let offsets = query.defer_offsets();
+        let ((query, options), parsed) = self.parse(work.request, api::parse_query).await?;
         let mut restart = None;
         loop {
             let memory = self.reserve(work).beside(parsed.request_bytes());
@@ -200,10 +199,7 @@ impl Owner {
             account.note_arrival(work.attempt.waited, work.began);
             let _listed = self.running.list(work.request.id, &account);
             match account
-                .run(
-                    work.share,
-                    pin!(self.answer(work, call, (&query, &offsets), &options, &account)),
-                )
+                .run(work.share, pin!(self.answer(work, call, &query, &options, &account)))
                 .await
             {
                 Err(Stop::TooLong) if !account.is_long => {}
@@ -228,7 +224,7 @@ impl Owner {
         &self,
         work: &Work<'_>,
         call: &Call,
-        (query, offsets): (&QueryRequest, &Offsets),
+        query: &QueryRequest,
         options: &api::ReplyOptions,
         account: &Arc<Account>,
     ) -> Result<Reply, Failure> {
@@ -242,7 +238,7 @@ impl Owner {
         let (execution, stages) = (now - work.began, account.stages(now));
         let form =
             (*options, api::Timing { execution, total: work.attempt.waited + execution, stages });
-        query.finish(&mut outcome.answers, offsets)?;
+        query.finish(&mut outcome.answers)?;
         if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) {
             let (body, facts) = Facts::render_query(&outcome, form, id_labels);
             return Ok(Reply { facts, ..Reply::ok(body) });
