@@ -189,6 +189,14 @@ pub(crate) async fn would_stop_resend(tenure: &Tenure, first: Identity, deadline
     matches!(find_earlier(tenure, resend, deadline).await, Ok(Some(_)))
 }
 
+/// Whether any receipts are missing that would still be on record.
+pub(crate) async fn has_gap(tenure: &Tenure) -> Result<bool, Error> {
+    let look_up = LookUp { tenure, hashes: Vec::new(), if_lost: Some(Effect::UNKNOWN) };
+    let records = tenure.digesting.records();
+    Ok(look_up.in_digests(&records.digests).await?.is_some()
+        || look_up.in_objects(&records).await?.is_some())
+}
+
 struct LookUp<'a> {
     tenure: &'a Tenure,
     hashes: Vec<RequestHash>,

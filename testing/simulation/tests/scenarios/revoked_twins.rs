@@ -27,6 +27,11 @@ async fn put(client: &Client, headers: &[Header], id: u64) -> u16 {
     post(client, headers, json!({"upsert_rows": [{"id": id}], "encryption": key})).await
 }
 
+async fn rows(client: &Client) -> Value {
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 9});
+    client.manage("POST", format!("/v2/namespaces/{OTHER}/query"), query).await["rows"].take()
+}
+
 async fn set_revoked(client: &Client, is_revoked: bool) {
     client.fleet.world.storage.set_revoked("k", is_revoked);
     sleep(ms(70_000)).await;
@@ -152,6 +157,46 @@ fn a_key_whose_answer_is_hidden_by_a_revocation_gets_no_404_in_its_place() {
                 apply(client, &Operation::Delete, 0).await;
                 assert_eq!(post(client, &[KEY], write).await, 503);
                 set_revoked(client, false).await;
+            },
+        );
+    }
+}
+
+#[test]
+fn an_undeletion_recovers_the_receipts_that_a_revocation_hid_from_the_deletion() {
+    // With `before`, the log leaves the head's age behind. With `after`, only a digest is left.
+    for (before, after, restarts, status) in [
+        (ms(0), ms(0), false, 200),
+        (ms(0), ms(0), true, 200),
+        (TWO_WINDOWS, ms(0), true, 200),
+        (ms(0), TWO_WINDOWS, false, 503),
+    ] {
+        tell(
+            |plan| {
+                (plan.nodes, plan.indexers) = (1, 0);
+                plan.settings.retention = Some(super::undo::HOUR);
+            },
+            async |client| {
+                assert_eq!(put(client, &[], 1).await, 200);
+                sleep(before).await;
+                assert_eq!(put(client, &[KEY, count("1")], 2).await, 200);
+                assert_eq!(post(client, &[], json!({"deletes": [2]})).await, 200);
+                set_revoked(client, true).await;
+                apply(client, &Operation::Delete, 0).await;
+                set_revoked(client, false).await;
+                let undelete = http::Request::post(format!("/v1/namespaces/{OTHER}/undelete"))
+                    .header("idempotency-key", "undelete")
+                    .header("x-stainless-retry-count", "0");
+                assert_eq!(super::keys::send(client, 0, undelete, json!({})).await, 200);
+                if restarts {
+                    restart(client).await;
+                }
+                sleep(after).await;
+                let late = put(client, &[KEY, count("0")], 2).await;
+                let case = (before, after, restarts);
+                assert_eq!((rows(client).await, late), (json!([{"id": 1}]), status), "{case:?}");
+                assert_eq!(put(client, &[("idempotency-key", "new"), count("0")], 3).await, 200);
+                assert_eq!(rows(client).await, json!([{"id": 1}, {"id": 3}]));
             },
         );
     }

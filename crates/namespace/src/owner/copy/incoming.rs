@@ -34,6 +34,7 @@ use crate::owner::collect::{Collector, Output};
 use crate::owner::description::Description;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::index::{RunOn, run_job};
+use crate::owner::saved_receipts::recover_receipts;
 use crate::owner::tenure::Tenure;
 use crate::owner::write::Replacement;
 use crate::state::{Documents, Live};
@@ -92,14 +93,18 @@ impl StagedCopy {
         let Tenure { context, name, .. } = tenure;
         let (source, is_undelete) = (&request.source, request.kind == CopyKind::Undelete);
         self.rest = None;
-        let mut within = tenure.purge_within();
+        let (mut within, mut unloaded_receipts) = (tenure.purge_within(), Vec::new());
         let (size, undoes, description) = match described {
             Source::Present(description) => (Some(description.size), None, description),
             Source::Past(mut rewind) => {
                 // An owner that had not loaded the log may have given the deletion an earlier stamp than an entry's.
                 let undoes = is_undelete.then(|| std::mem::replace(&mut rewind.as_of, i64::MAX));
                 within = if is_undelete { rewind.past.purging.within } else { within };
-                (None, undoes, Box::pin(rewind.describe(context, source)).await?)
+                let (description, log) = Box::pin(rewind.describe(context, source)).await?;
+                if is_undelete {
+                    unloaded_receipts = Box::pin(recover_receipts(tenure, log)).await?;
+                }
+                (None, undoes, description)
             }
         };
         let Description {
@@ -183,7 +188,7 @@ impl StagedCopy {
             hidden_since,
             documents: Documents::Live(live),
             outputs,
-            unloaded_receipts: Vec::new(),
+            unloaded_receipts,
             properties: properties.of_copy(request).storable(marks_holds),
             outcome: outcome(request, size),
             undoes,

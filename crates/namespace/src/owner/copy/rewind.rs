@@ -49,12 +49,12 @@ pub struct Rewind {
 }
 
 impl Rewind {
-    /// It does not know its size, nor which rows are hidden.
+    /// It does not know its size, nor which rows are hidden. It comes with the entries of its log.
     pub(crate) async fn describe(
         self,
         context: &Context,
         source: &Name,
-    ) -> Result<Description, Error> {
+    ) -> Result<(Description, VecDeque<TailEntry>), Error> {
         let Self { past, as_of, claims } = &self;
         let room = &Room::new(&context.host, &context.memory);
         let bucket = &context.bucket.replaying();
@@ -90,7 +90,7 @@ impl Rewind {
             let due = purging.tombstones_due(segment, ceiling, now).unwrap_or(for_rows);
             (segment, if purging.request.is_some() { AT_ONCE } else { due.min(for_rows) })
         };
-        Ok(Description {
+        let description = Description {
             folds: plan_folds(&schema, &tail, claims, !segments.is_empty()),
             purge_times: segments.iter().map(|info| due(info.object)).collect(),
             properties: past.properties.marked(past.contents.created_at..=last_stamp),
@@ -101,6 +101,7 @@ impl Rewind {
             created_at: first_write.filter(|_| past.is_undated()),
             schema,
             segments,
-        })
+        };
+        Ok((description, tail))
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Replacement {
     pub hidden_since: Vec<(ObjectId, i64)>,
     /// Their segments.
     pub outputs: Vec<Output>,
-    /// The receipts of the log that they replace, if the replica lacks those.
+    /// The receipts of the log that they replace or bring back, if the replica lacks those.
     pub unloaded_receipts: Vec<Receipt>,
     /// What the client is told.
     pub outcome: WriteOutcome,
