@@ -101,9 +101,8 @@ impl StagedCopy {
                 let undoes = is_undelete.then(|| std::mem::replace(&mut rewind.as_of, i64::MAX));
                 within = if is_undelete { rewind.past.purging.within } else { within };
                 let (description, log) = Box::pin(rewind.describe(context, source)).await?;
-                if is_undelete {
-                    unloaded_receipts = Box::pin(recover_receipts(tenure, log)).await?;
-                }
+                let own_log = if is_undelete { log } else { Default::default() };
+                unloaded_receipts = Box::pin(recover_receipts(tenure, own_log)).await?;
                 (None, undoes, description)
             }
         };
