@@ -4,7 +4,7 @@
 - **Harm:** security
 - **Found by:** an independent reader of the documents
 - **Test:** `no_restart_lets_an_erasure_be_certified_once_old_versions_have_been_seen`, `no_erasure_is_certified_beside_versions_that_no_purge_has_met` and `azure_keeps_versions_once_it_says_that_a_deletion_was_not_permanent` in `crates/freshet/tests/cluster/other_stores.rs`
-- **Left:** A purge cannot see a stopped node's disk, or Google's soft delete. On Google it also misses versioning that was on only between one start of the nodes and the next. `erase` cannot name plain copies outside its prefix. `no_erasure_is_certified_beside_versions_that_google_has_not_named` is expected to fail.
+- **Left:** A purge cannot see a stopped node's disk, or Google's soft delete. On Google it also misses versioning that was on only between one start of the nodes and the next. Elsewhere it misses [versioning under which files were only deleted](collection_under_versioning_is_not_noted.md). `erase` cannot name plain copies outside its prefix. `no_erasure_is_certified_beside_versions_that_google_has_not_named` is expected to fail.
 
 ## How it showed
 

@@ -15,7 +15,7 @@ A restore was killed and run again. `erase` certified the name, and the first ru
 
 ## Fix
 
-A restore leaves a marker if it resumes another, or if one of its own PUTs went unanswered. Only the first case has a test.
+A restore leaves a marker if it resumes another, or if one of its own PUTs went unanswered. The second case took [another fix](restores_resent_put_outlives_purge.md).
 
 ## Cost
 

@@ -19,4 +19,5 @@ In a restore, each try has the five minutes of the last.
 
 ## Cost
 
-A part that really hangs holds a restore up for that long.
+A part that really hangs holds a restore up for that long, even on a fast link, where it used to cost 4 s. Meanwhile its upload keeps one of the turns for large ones.
+A tester of the fixes found this as `hung_part_stalls_restore`: after 120 s, the part had not been sent again. It costs only time.

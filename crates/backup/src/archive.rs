@@ -70,7 +70,13 @@ impl Archive {
                 format_datetime(earlier),
                 format_datetime(next)
             ),
-            Ok(_) | Err(Error::Damaged(_)) => Ok(()),
+            Ok(_) => Ok(()),
+            Err(Error::Damaged(_)) => refuse!(
+                "{} is damaged, and backups before it may have been removed. The last that is left is of {}. \
+                 To use it, give exactly that time",
+                catalog_key(next),
+                format_datetime(earlier)
+            ),
             Err(error) => Err(error),
         }
     }

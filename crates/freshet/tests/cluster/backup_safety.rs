@@ -196,6 +196,21 @@ async fn the_time_of_a_damaged_catalog_that_was_deleted_gives_no_older_backup() 
 }
 
 #[tokio::test]
+async fn a_damaged_catalog_hides_no_gap_before_it() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    create(&cluster, ["cases"]).await;
+    let back_up = async || tool(&cluster, &format!("backup --to {archive}")).await.ok();
+    let (first, second, _) = (back_up().await, back_up().await, back_up().await);
+    let mut catalogs = files(&folder.0.path().join("catalogs"));
+    std::fs::write(catalogs.pop_last().unwrap().0, "rubbish").unwrap();
+    std::fs::remove_file(catalogs.pop_last().unwrap().0).unwrap();
+    let restore = format!("restore --from {archive} cases --as back --at");
+    tool(&cluster, &format!("{restore} {}", time_of(&second))).await.failed("have been removed");
+    tool(&cluster, &format!("{restore} {}", time_of(&first))).await.ok();
+}
+
+#[tokio::test]
 async fn a_lost_image_hides_no_file_from_keep_or_from_an_erasure() {
     let (cluster, folder) = (start(1).await, Folder::new());
     let (client, archive) = (cluster.client(0), folder.0.path().display());

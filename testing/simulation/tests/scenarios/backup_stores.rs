@@ -598,3 +598,53 @@ fn a_purge_outlasts_the_late_upload_of_a_restore_that_was_run_again() {
         },
     );
 }
+
+#[test]
+fn no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let restore = restore_with_a_pause(client, async |_| sleep(HOUR).await);
+            assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
+            client.insist(client.unique(), "restored", &Operation::Purge).await;
+            sleep(ms(3_000)).await;
+            let owner = client.fleet.holders("restored")[0];
+            client.fleet.stop(owner).await;
+            client.fleet.start(owner);
+            client.fleet.settle().await;
+            check_that_the_purge_waits(client).await;
+        },
+    );
+}
+
+#[test]
+fn a_purge_outlasts_an_upload_that_a_restore_has_sent_again() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let mut operator = Operator::new(client);
+            let (lines, lost) = (operator.back_up().await, std::sync::OnceLock::new());
+            let lose_one = move |verb, key: &str, _| {
+                let fails = verb == Verb::Put && key.contains("/segments/") && lost.set(()).is_ok();
+                async move { if fails { Err(StoreError::Failed("no reply".into())) } else { Ok(()) } }
+                    .boxed()
+            };
+            operator.cluster = operator.front(&operator.cluster, Box::new(lose_one));
+            assert_eq!(operator.restore(client, &lines).await, Restored::Now);
+            for operation in [Operation::Delete, Operation::Purge] {
+                client.attempt(0, "restored", &operation, None, CALM_PATIENCE).await;
+            }
+            check_that_the_purge_waits(client).await;
+        },
+    );
+}
+
+async fn check_that_the_purge_waits(client: &Client) {
+    for _ in 0..20 {
+        assert_eq!(super::erasure::purge_status(client, "restored").await["is_purging"], true);
+        sleep(ms(1_000)).await;
+    }
+    super::erasure::await_purge(client, "restored").await;
+}

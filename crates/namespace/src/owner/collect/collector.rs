@@ -361,11 +361,12 @@ impl Collector {
     /// passed, segments, receipts, a checkpoint and what restore points kept.
     pub(crate) fn discard_replaced(&self, old: &Head, new: &Head, entries: &[TailEntry]) {
         let context = &self.tenure.context;
-        // The restore may have been killed with a PUT on its way.
+        // The restore may have been killed with a PUT on its way. The marker that stays tells a successor of that.
         if old.restore_points.reserved_epoch().is_some()
             && new.restore_points.reserved_epoch().is_none()
         {
             *self.output_doubted_at.lock() = Some(context.host.now());
+            self.leave_to_sweep();
         }
         let mut parts: Vec<Part> = entries.iter().map(|entry| Part::Log(entry.position)).collect();
         assert!(

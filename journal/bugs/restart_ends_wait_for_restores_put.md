@@ -1,0 +1,22 @@
+# A restart in good order ended a purge's wait for a killed restore's PUT
+
+- **Status:** fixed
+- **Harm:** broken promise
+- **Found by:** an independent tester of the fixes
+- **Test:** `no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore` in `testing/simulation/tests/scenarios/backup_stores.rs`
+
+## How it showed
+
+A restore was killed with a PUT on its way, and the node was restarted during `erase`. That certified the name 9 s after the PUT was sent, and it landed at 25 s. No query saw it.
+
+## Cause
+
+The owner knew only in memory [that it must wait](purge_misses_restores_late_put.md). Its marker used to stay by chance, for the purge's receipt. Once a release left a reminder for receipts instead, nothing told the successor.
+
+## Fix
+
+An owner that ends a reservation leaves its marker in the bucket, as it does after an unanswered PUT of its own.
+
+## Cost
+
+Sweeps visit such a namespace twice, and until then its purge waits 40 s.
