@@ -78,6 +78,33 @@ The records were checked again after all but the last few fixes.
 Leads that nobody followed: `verify --backup` fails on a backup of no namespaces; a duplicate fetch of a finished copy may
 delay its source's purge by five minutes.
 
+## Testers of `1bd9b7dc`, and of the fixes after it
+
+| Tester of | Finds | What held |
+|---|---|---|
+| Keys, tenants and the audit log | 12 | The 29 scripts of the 25 reported bugs, each of which also got a new case |
+| Backups and purges | 11, of which nine were gaps in a fix or came with one | The scripts of the 20 reported bugs, likewise |
+| Records of requests | Four | 456 resends over five minutes old, and the runs below |
+| The fixes to keys | Eight, of which four came from them | Bills of unindexed rows, holds under a revoked key, and connections |
+| The fixes to backups and purges | Five, of which two came from them | 24 races of restores. Upgrades from `f7ab0146` and `e61725e3` (seeds 9101-9105), once pins and purges had keys. Without those, the script stuck at the documented 409 |
+| The fixes to resends and pages | One, which came from them | Twins after a 424, and 600 random pages. No official SDK was used |
+
+Nobody attacked what was mended after those, from `3a645bc3` on, and the records were not checked again after `1bd9b7dc`. [The checkers were adapted](changed-tests.md#since-1bd9b7dc).
+
+| Seeds | Checker | Result |
+|---|---|---|
+| 930015, 930020; 930011, 930016 | older; newer, with known resends | held, though the older lets `innocent_resend_refused` pass |
+| 930006-930008, 930013, 930017 | the tester's own, of strict serializability | held, likewise |
+| 930001, 930003; 930014, 930018 | newer; the tester's own | failed: `verify_fails_on_empty_backup`; `applied_write_told_not_found`, `undelete_leaves_receipts_behind` |
+| 930012, 930019 | | failed: `innocent_resend_refused` |
+| 930004, 930005, 930009; 930002, 930010 | | failed by the checker's own mistakes; cut short |
+
+Some thousands of fresh seeds of an optimised simulation of `1bd9b7dc` ran for an hour, until they were stopped. They found [repeated_schema_change_is_lost](bugs/repeated_schema_change_is_lost.md),
+[unrecorded_opening_sets_aside](bugs/unrecorded_opening_sets_aside.md), and a fault of the harness.
+
+Leads that nobody followed: 17 purges were unfinished after 200 s of faults; with a slow clock, an `as_of` 4 s ahead got a 400; a writer that inherits from a mere reader may get a departed writer's rows;
+a backup that is killed between a rename and its sync may leave a file that the next run trusts.
+
 ## What the fixes cost the headline
 
 `freshet bench headline` with default settings, alternately with `f7ab0146`, on 32 cores of an AMD EPYC whose host had other tenants. Times are in ms, and 20,000 queries a second were offered.
@@ -109,7 +136,14 @@ Each bug's file has its own cost.
 | | `b70533e6` | 20,013 | 0 | 15.4 | 116 | 967 | 0 | 23.7 |
 | 3 | `f7ab0146` | 19,902 | 6,921 | 6.8 | 430 | 1,655 | 0 | 21.2 |
 | | `b70533e6` | 19,927 | 3,992 | 8.8 | 128 | 1,294 | 0 | 21.9 |
+| 1 | `f7ab0146` | 19,995 | 0 | 3.0 | 12.8 | 266 | 0 | 15.7 |
+| | `3a645bc3` | 19,965 | 0 | 3.5 | 21.8 | 590 | 0 | 16.6 |
+| 2 | `f7ab0146` | 20,010 | 0 | 2.8 | 7.6 | 262 | 0 | 14.8 |
+| | `3a645bc3` | 19,999 | 0 | 2.9 | 9.1 | 582 | 0 | 15.7 |
+| 3 | `f7ab0146` | 20,021 | 0 | 2.7 | 7.4 | 260 | 0 | 14.7 |
+| | `3a645bc3` | 20,011 | 0 | 3.1 | 13.6 | 606 | 0 | 15.9 |
 
-Only the last two pairs with `e7ae37e8` had a quiet host. In the others, noise decides the queries.
+`3a645bc3` was slower in all three pairs, and took about 7% more cores. It also waited longer for the host in each.
+Only its second pair and the last two with `e7ae37e8` had a quiet host. In the others, noise decides the queries.
 `e7ae37e8` is the first whose writes [wait for the floor](bugs/lost_last_entry.md), which doubles their time: the median went from 223 ms to 446.
 The missed writes were the benchmark's own repeats with neither a key nor a count, which get a 409. It now sends a count.

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 657: 21 open, 24 partly fixed, 611 fixed, 1 refuted.
+There are 663: 23 open, 25 partly fixed, 614 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -23,6 +23,8 @@ There are 657: 21 open, 24 partly fixed, 611 fixed, 1 refuted.
 | [resent_write_is_never_counted](resent_write_is_never_counted.md) | open | wrong answer | A write whose resend alone is answered counts no bytes in the usage |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries while it reaches no peer |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
+| [collection_under_versioning_is_not_noted](collection_under_versioning_is_not_noted.md) | open | security | Versioning goes unnoticed if files were only deleted while it was on |
+| [failing_key_version_is_missed](failing_key_version_is_missed.md) | partly fixed | security | A disabled version of a key was missed if the store answered with a 5xx |
 | [purge_is_blind](purge_is_blind.md) | partly fixed | security | A purge is said to be done beside copies that Freshet cannot see |
 | [fanout_kills_all](fanout_kills_all.md) | open | crash or hang | A query across namespaces that could crash a node would crash them all |
 | [insisting_client_kills](insisting_client_kills.md) | partly fixed | crash or hang | A client that never stops resending a deadly request keeps killing nodes |
@@ -33,6 +35,7 @@ There are 657: 21 open, 24 partly fixed, 611 fixed, 1 refuted.
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [new_keys_refused_after_revoked_deletion](new_keys_refused_after_revoked_deletion.md) | open | lost service | For a day after a deletion under a revoked key, the name refuses new keys that have no count |
 | [old_canary_shuts_sound_namespace](old_canary_shuts_sound_namespace.md) | open | lost service | A canary under a disabled version of a key shuts the key's newer namespaces |
+| [renamed_desk_shuts_out_new_tenants](renamed_desk_shuts_out_new_tenants.md) | open | lost service | After a key that only reads is renamed, new tenants within its prefix get a 403 |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
@@ -172,6 +175,7 @@ There are 657: 21 open, 24 partly fixed, 611 fixed, 1 refuted.
 | [as_of_misses_write_in_flight](as_of_misses_write_in_flight.md) | fixed | wrong answer | Two holds as of one time had different rows |
 | [at_falls_back_to_spared_backup](at_falls_back_to_spared_backup.md) | fixed | wrong answer | `--at` took an older backup in the place of one that was removed |
 | [at_skips_deleted_catalog](at_skips_deleted_catalog.md) | fixed | wrong answer | `--at` gave an older backup once a damaged catalog was deleted |
+| [at_skips_gap_before_damaged_catalog](at_skips_gap_before_damaged_catalog.md) | fixed | wrong answer | `--at` gave an older backup if its own was gone and the next was damaged |
 | [backup_has_write_that_is_lost](backup_has_write_that_is_lost.md) | fixed | wrong answer | A backup silently held an unacknowledged write that the cluster never showed |
 | [backup_misses_spare_behind_seals](backup_misses_spare_behind_seals.md) | fixed | wrong answer | Two more readers of the log missed an entry's spare key |
 | [backup_mixes_two_instants](backup_mixes_two_instants.md) | fixed | wrong answer | A backup had a write, but not a setting that was made before it |
@@ -301,6 +305,7 @@ There are 657: 21 open, 24 partly fixed, 611 fixed, 1 refuted.
 | [ts_copy_gets_deleted_source](ts_copy_gets_deleted_source.md) | fixed | wrong answer | A new copy that is deferred can get the rows of an abandoned copy's deleted source |
 | [two_initials_before_a_word](two_initials_before_a_word.md) | fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [typeset_signs](typeset_signs.md) | fixed | wrong answer | Under `legal`, `®`, `№` and `œ` hid a phrase |
+| [undelete_leaves_receipts_behind](undelete_leaves_receipts_behind.md) | fixed | wrong answer | An undeletion brought back a log's rows without its receipts |
 | [unlisted_head](unlisted_head.md) | fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
 | [unloaded_log_loses_its_date](unloaded_log_loses_its_date.md) | fixed | wrong answer | A namespace that had only a log, and was deleted unloaded, lost its `created_at` and its past |
 | [usage_counts_twice](usage_counts_twice.md) | fixed | wrong answer | A write whose resend was also answered counted twice in the usage |
@@ -321,7 +326,6 @@ There are 657: 21 open, 24 partly fixed, 611 fixed, 1 refuted.
 | [empty_array](empty_array.md) | fixed | security | An empty array became null if it was the first value of its attribute |
 | [erase_misses_folders](erase_misses_folders.md) | fixed | security | `backups erase` left rows on a store that lists folder by folder |
 | [failed_log_line_kills_its_task](failed_log_line_kills_its_task.md) | fixed | security | A log that failed ended vital loops, and one that stalled hung the node |
-| [failing_key_version_is_missed](failing_key_version_is_missed.md) | fixed | security | A disabled version of a key was missed if the store answered with a 5xx |
 | [first_write_drops_key](first_write_drops_key.md) | fixed | security | A first write with a customer's key and no rows threw the key away |
 | [gap_revives_revoked_key](gap_revives_revoked_key.md) | fixed | security | A gap in the key file gave a revoked key the next entry's rights |
 | [groups_return_rows_unaudited](groups_return_rows_unaudited.md) | fixed | security | Groups and the recall call returned rows that were not logged |
@@ -633,7 +637,9 @@ There are 657: 21 open, 24 partly fixed, 611 fixed, 1 refuted.
 | [rekey_matches_nothing](rekey_matches_nothing.md) | fixed | broken promise | A mistyped `--rekey` was ignored |
 | [removed_hold_blocks_erasure](removed_hold_blocks_erasure.md) | fixed | broken promise | After a hold was removed by hand, its source's purge never ended |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
+| [restart_ends_wait_for_restores_put](restart_ends_wait_for_restores_put.md) | fixed | broken promise | A restart in good order ended a purge's wait for a killed restore's PUT |
 | [restores_late_put_outlives_purge](restores_late_put_outlives_purge.md) | fixed | broken promise | A purge gave a restore's late PUT no time to land, if that restore had been finished |
+| [restores_resent_put_outlives_purge](restores_resent_put_outlives_purge.md) | fixed | broken promise | A purge gave no time to a PUT that a restore had sent again |
 | [revoked_hold_cannot_be_lifted](revoked_hold_cannot_be_lifted.md) | fixed | broken promise | A legal hold could not be lifted once its key was revoked |
 | [rollback_refuses_patch_of_reused_name](rollback_refuses_patch_of_reused_name.md) | fixed | broken promise | After a rollback, an attribute with a dropped vector's name could not be patched |
 | [salvage_stops_at_a_seal](salvage_stops_at_a_seal.md) | fixed | broken promise | The guide's steps did not get back writes from an epoch that the true history had sealed |
