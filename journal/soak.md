@@ -21,7 +21,9 @@ Whoever ran the first four had written none of the product. Memory is the oldest
 | `b46d99c1` | 60 | 209 | 403,766 | 102, 109, 113 | **Failed,** on markers (1,495 to 2,012) and receipts (2,022 to 2,532) |
 
 A developer ran those from `046e20e0` on, on a busy machine. In that of `b46d99c1`, both counts rose for 15 minutes from when a full test run began beside it, and no further.
-Deletions came no faster. [The likely cause](#markers-and-receipts) was found later. So no hour has passed since `8d20faed`.
+Deletions came no faster. [The likely cause](#markers-and-receipts) was found later.
+
+An hour of `3a645bc3` passed, on a very busy machine, with its folder on a disk. Its memory was 97, 107 and 113 MB.
 
 **The slow rise of memory seems to be the allocator's.** A build of `c9951314` was soaked for 28 minutes under jemalloc's heap profiler. Two nodes' live bytes stayed between 48 and 64 MB with no trend, and their
 resident memory at about 75 MB, where mimalloc's went from 104 to 118. Small nodes' threads now give their pages up sooner. That lowers the level by 5 to 10 MB, but does not end the rise.

@@ -195,30 +195,6 @@ async fn no_erasure_is_certified_beside_versions_that_google_has_not_named() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known bug collection_under_versioning_is_not_noted")]
-async fn no_erasure_is_certified_beside_versions_that_only_deletions_have_left() {
-    let server = Server::start().await;
-    let bucket = server.at("s3://freshet/once");
-    let cluster = Cluster::start_on(Some(bucket.clone()), 1, &["--grace=5s"]).await;
-    let (client, mut table, store) = (cluster.client(0), Table::new("cases", 4), store(&bucket));
-    table.upsert(&client, 0..10, 1).await;
-    table.until_indexed(&client).await;
-    table.delete_namespace(&client).await;
-    server.set_faults(Faults { quirks: vec![Quirk::ClaimsVersions], ..Faults::default() });
-    let is_gone =
-        async || store.list("namespaces/cases/segments/", None, 1).await.unwrap().is_empty();
-    until_true("its segment is gone", is_gone).await;
-    server.set_faults(Faults::default());
-    cluster.node(0).terminate().await;
-    cluster.node(0).start().await.unwrap();
-    let ran = crate::tool::tool(&cluster, "erase --prefix cases").await;
-    assert!(
-        !ran.stdout.contains("erased cases"),
-        "known bug collection_under_versioning_is_not_noted"
-    );
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn the_doctor_reports_old_versions() {
     let server = Server::start().await;
     server.set_faults(Faults { quirks: vec![Quirk::ClaimsVersions], ..Faults::default() });

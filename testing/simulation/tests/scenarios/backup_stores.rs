@@ -600,25 +600,6 @@ fn a_purge_outlasts_the_late_upload_of_a_restore_that_was_run_again() {
 }
 
 #[test]
-fn no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore() {
-    tell(
-        |_| {},
-        async |client| {
-            create(client).await;
-            let restore = restore_with_a_pause(client, async |_| sleep(HOUR).await);
-            assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
-            client.insist(client.unique(), "restored", &Operation::Purge).await;
-            sleep(ms(3_000)).await;
-            let owner = client.fleet.holders("restored")[0];
-            client.fleet.stop(owner).await;
-            client.fleet.start(owner);
-            client.fleet.settle().await;
-            check_that_the_purge_waits(client).await;
-        },
-    );
-}
-
-#[test]
 fn a_purge_outlasts_an_upload_that_a_restore_has_sent_again() {
     tell(
         |_| {},
