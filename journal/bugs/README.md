@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 663: 23 open, 25 partly fixed, 614 fixed, 1 refuted.
+There are 662: 22 open, 25 partly fixed, 614 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -23,7 +23,6 @@ There are 663: 23 open, 25 partly fixed, 614 fixed, 1 refuted.
 | [resent_write_is_never_counted](resent_write_is_never_counted.md) | open | wrong answer | A write whose resend alone is answered counts no bytes in the usage |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries while it reaches no peer |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
-| [collection_under_versioning_is_not_noted](collection_under_versioning_is_not_noted.md) | open | security | Versioning goes unnoticed if files were only deleted while it was on |
 | [failing_key_version_is_missed](failing_key_version_is_missed.md) | partly fixed | security | A disabled version of a key was missed if the store answered with a 5xx |
 | [purge_is_blind](purge_is_blind.md) | partly fixed | security | A purge is said to be done beside copies that Freshet cannot see |
 | [fanout_kills_all](fanout_kills_all.md) | open | crash or hang | A query across namespaces that could crash a node would crash them all |

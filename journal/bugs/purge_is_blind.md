@@ -4,7 +4,7 @@
 - **Harm:** security
 - **Found by:** an independent reader of the documents
 - **Test:** `no_restart_lets_an_erasure_be_certified_once_old_versions_have_been_seen`, `no_erasure_is_certified_beside_versions_that_no_purge_has_met` and `azure_keeps_versions_once_it_says_that_a_deletion_was_not_permanent` in `crates/freshet/tests/cluster/other_stores.rs`
-- **Left:** A purge cannot see a stopped node's disk, or Google's soft delete. On Google it also misses versioning that was on only between one start of the nodes and the next. Elsewhere it misses [versioning under which files were only deleted](collection_under_versioning_is_not_noted.md). `erase` cannot name plain copies outside its prefix. `no_erasure_is_certified_beside_versions_that_google_has_not_named` is expected to fail.
+- **Left:** A purge cannot see a stopped node's disk, or Google's soft delete. On Google it also misses versioning that was on only between one start of the nodes and the next. Elsewhere it misses versioning under which files were only deleted, which has no test. `erase` cannot name plain copies outside its prefix. `no_erasure_is_certified_beside_versions_that_google_has_not_named` is expected to fail.
 
 ## How it showed
 
@@ -26,3 +26,8 @@ Google's replies show neither. Its versioning would take a read after each swap 
 
 One more GET for a request to purge, for the status of one that is done, and for a listing with `include=deleted`.
 Where replies name versions, up to three writes of each process wait for one more GET. On Azure with soft delete, no purge or erasure is certified any more.
+
+## An attempt to break it
+
+An independent tester had versioning on only while a node collected a deleted namespace's files, and then restarted it. `erase` certified the name (collection_under_versioning_is_not_noted).
+A node learns of versions from the replies to its PUTs, and leaves the note only before a write or at a purge. No fix has been tried.
