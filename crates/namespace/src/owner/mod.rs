@@ -21,6 +21,7 @@ mod overdue;
 pub(crate) mod part;
 pub(crate) mod purge;
 mod query;
+mod recovered_receipts;
 pub(crate) mod renewals;
 pub(crate) mod retention;
 pub(crate) mod saved_receipts;

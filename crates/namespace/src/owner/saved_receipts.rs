@@ -4,7 +4,6 @@
 //! is stored outside that key. If some answers may hold ids or values, the receipts are stored twice: whole under
 //! the key, and then as an *outline* without those answers. The two objects have the same `last_issued`.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,13 +19,11 @@ use futures::future::try_join_all;
 
 use crate::context::Context;
 use crate::owner::collect::{Collector, Output};
-use crate::owner::digests::has_gap;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::tenure::Tenure;
 use crate::receipts::table::{self as receipt_table, ReceiptTable};
 use crate::receipts::unserved;
 use crate::replica::Update;
-use crate::state::TailEntry;
 
 /// A deletion is the repair, so it waits no longer than this for receipts that have all expired.
 const EXPIRED_LOG_PATIENCE: Duration = Duration::from_secs(5);
@@ -153,24 +150,6 @@ pub(crate) async fn find_unloaded_receipts(tenure: &Tenure) -> Result<Vec<Receip
     }
     receipts.extend(unread_entry.map(|gap| Receipt::gap(gap, tenure.unloaded_since)));
     Ok(receipts)
-}
-
-/// The receipts in the `log` that an undeletion has read, if the deletion may have had to do without them.
-/// The gap stays, since it may stand for others too: those of a lost object, or the oldest, if the node has no room.
-pub(crate) async fn recover_receipts(
-    tenure: &Tenure,
-    log: VecDeque<TailEntry>,
-) -> Result<Vec<Receipt>, Error> {
-    if log.is_empty() || !tenure.context.persist(|| has_gap(tenure)).await? {
-        return Ok(Vec::new());
-    }
-    let room = tenure.context.memory.largest_bytes(Pool::Receipts) as usize / size_of::<Receipt>();
-    let newest_first = log.iter().flat_map(|entry| entry.receipts.iter()).rev();
-    // Our age may be far behind the log's. And a deleted namespace has no customer's key to store answers under.
-    let now = tenure.age();
-    let recover =
-        |it: &Receipt| Receipt { issued: it.issued.min(now), ..it.clone().without_answer() };
-    Ok(newest_first.take(room).map(recover).collect())
 }
 
 /// The head's objects of receipts that are missing or damaged. One under a revoked key is neither.

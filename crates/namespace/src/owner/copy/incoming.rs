@@ -34,7 +34,7 @@ use crate::owner::collect::{Collector, Output};
 use crate::owner::description::Description;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::index::{RunOn, run_job};
-use crate::owner::saved_receipts::recover_receipts;
+use crate::owner::recovered_receipts::recover_receipts;
 use crate::owner::tenure::Tenure;
 use crate::owner::write::Replacement;
 use crate::state::{Documents, Live};
