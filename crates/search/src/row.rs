@@ -158,13 +158,31 @@ impl<'a, T: Deserialize<'a>> Iterator for Items<'a, T> {
     }
 }
 
+/// The cells of a row that have not been passed yet.
+pub(crate) type Cells<'a> = Items<'a, Cell<'a>>;
+
+impl<'a> Cells<'a> {
+    /// Passes the cells up to that of `attribute`, and gives that one. A builder asks for ascending
+    /// attributes, and so reads a row once. To start anew for each would take the square of its width.
+    pub fn seek(&mut self, attribute: AttributeId) -> Result<Option<Cell<'a>>, Damaged> {
+        let mut rest = self.clone();
+        while let Some(cell) = rest.next().transpose()?.filter(|it| it.attribute <= attribute) {
+            *self = rest.clone();
+            if cell.attribute == attribute {
+                return Ok(Some(cell));
+            }
+        }
+        Ok(None)
+    }
+}
+
 /// One row's bytes.
 #[derive(Clone, Copy)]
 pub(crate) struct StoredRow<'a>(pub &'a [u8]);
 
 impl<'a> StoredRow<'a> {
     /// The id, and the cells in ascending order of attribute.
-    pub fn split(self) -> Result<(Element<'a>, Items<'a, Cell<'a>>), Damaged> {
+    pub fn split(self) -> Result<(Element<'a>, Cells<'a>), Damaged> {
         let (id, rest) = take(self.0)?;
         Ok((id, Items::new(rest)))
     }
@@ -234,4 +252,27 @@ fn append(value: &impl Serialize, out: &mut Vec<u8>) {
 
 fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Damaged> {
     postcard::take_from_bytes(bytes).map_err(Damaged::new)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn seeking_finds_each_cell_and_leaves_only_the_later_ones_to_read() {
+        let value = |id: u16| (AttributeId(id), Value::Scalar(Scalar::Uint(id.into())));
+        let attributes = Vec::from([1, 2, 4, 7].map(value));
+        let mut bytes = Vec::new();
+        encode(
+            &Document { id: Id(Scalar::Uint(0)), vectors: Vectors::NONE, attributes },
+            &mut bytes,
+        );
+        let mut cells = StoredRow(&bytes).split().unwrap().1;
+        for (id, is_held, left) in
+            [(0, false, 4), (2, true, 2), (3, false, 2), (4, true, 1), (9, false, 0)]
+        {
+            let found = cells.seek(AttributeId(id)).unwrap().map(|it| it.to_value().unwrap());
+            assert_eq!((found, cells.clone().count()), (is_held.then(|| value(id).1), left));
+        }
+    }
 }

@@ -16,7 +16,7 @@ use freshet_vector::Rotation;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::row::StoredRow;
+use crate::row::{Cells, StoredRow};
 
 /// One segment's indexes of one kind. There may be none.
 pub(crate) trait Kind: Sized {
@@ -99,6 +99,14 @@ pub(crate) struct NewRows<'a> {
     pub rotation: Rotation,
     /// Text indexes that would take more memory than this between them are left to a later merge.
     pub text_room_bytes: u64,
+}
+
+impl<'a> NewRows<'a> {
+    /// The cells of each row, in the order of their `row_numbers`.
+    pub fn numbered_cells(&self, row_numbers: &[u32]) -> Result<Vec<Cells<'a>>, Damaged> {
+        let places = freshet_vector::invert(row_numbers);
+        places.iter().map(|place| Ok(self.stored[*place as usize].split()?.1)).collect()
+    }
 }
 
 /// Where a row of a new segment comes from.

@@ -18,7 +18,7 @@ use zerocopy::IntoBytes;
 use super::kind::{Benefit, Builder, Kind, NewRows, Prefetch, Source};
 use crate::bitmap::{self, words_for};
 use crate::blocks::{Blocks, ensure};
-use crate::row::StoredRow;
+use crate::row::Cells;
 
 /// Rows are indexed in zones of this many, which bounds what a builder holds. One slice then fills a block.
 const ZONE_ROWS: u32 = 1 << 17;
@@ -60,10 +60,11 @@ impl Zone {
     /// Takes 1.5 to 3 bits for each byte of text.
     fn write(
         attribute: AttributeId,
-        rows: &[StoredRow<'_>],
+        rows: &mut [Cells<'_>],
         writer: &mut BlockWriter,
     ) -> Result<Self, Damaged> {
-        let cells = rows.iter().map(|row| row.cell(attribute)).collect::<Result<Vec<_>, _>>()?;
+        let cells =
+            rows.iter_mut().map(|row| row.seek(attribute)).collect::<Result<Vec<_>, _>>()?;
         let bytes: usize = cells.iter().flatten().map(|cell| cell.stored_bytes()).sum();
         let slices = (3 * bytes / (2 * rows.len())).min(MAX_SLICES as usize).next_power_of_two();
         let zone = Self { offset: writer.offset(), rows: rows.len() as u32, slices: slices as u32 };
@@ -216,7 +217,7 @@ impl Builder for SignaturesBuilder<'_> {
         writer: &mut BlockWriter,
         prefetches: &mut Vec<Prefetch>,
     ) -> Result<Self::Layout, Damaged> {
-        let NewRows { schema, stored, populated, .. } = self.0;
+        let NewRows { schema, populated, .. } = self.0;
         let takes_patterns = |id: &&AttributeId| {
             let declared = &schema.attributes[usize::from(id.0)];
             declared.glob || declared.regex || declared.fuzzy
@@ -224,11 +225,10 @@ impl Builder for SignaturesBuilder<'_> {
         let (mut layout, mut in_order) = (Vec::new(), Vec::new());
         for &attribute in populated.iter().filter(takes_patterns) {
             if in_order.is_empty() {
-                in_order = stored.to_vec();
-                stored.iter().zip(row_numbers).for_each(|(row, at)| in_order[*at as usize] = *row);
+                in_order = self.0.numbered_cells(row_numbers)?;
             }
             let start = writer.offset();
-            let zones = in_order.chunks(ZONE_ROWS as usize);
+            let zones = in_order.chunks_mut(ZONE_ROWS as usize);
             let zones = zones.map(|rows| Zone::write(attribute, rows, writer));
             layout.push((attribute, zones.collect::<Result<_, _>>()?));
             prefetches

@@ -7,7 +7,7 @@ use super::stored::Column;
 use crate::dictionary::has_short_fences;
 use crate::index::kind::{Benefit, Builder, NewRows, Prefetch, cover};
 use crate::postings::Postings;
-use crate::row::{Cell, Items};
+use crate::row::{Cell, Cells};
 
 /// A merge takes rows in order of id, from all over its inputs. So each is loaded this far ahead.
 const ROWS_AHEAD: usize = 16;
@@ -26,7 +26,7 @@ impl Builder for ColumnsBuilder<'_> {
         let NewRows { schema, stored, populated, .. } = self.0;
         // Each row's cells that no column has taken yet. Attributes ascend here as they do in a row.
         let cells = stored.iter().map(|row| Ok(row.split()?.1));
-        let mut unread: Vec<Items<'_, Cell<'_>>> = cells.collect::<Result<_, Damaged>>()?;
+        let mut unread: Vec<Cells<'_>> = cells.collect::<Result<_, Damaged>>()?;
         let mut columns = Vec::new();
         for &attribute in populated {
             let cells = take_cells(attribute, &mut unread, row_numbers)?;
@@ -52,17 +52,13 @@ impl Builder for ColumnsBuilder<'_> {
 /// Takes the cell of `attribute` from each row whose next unread cell it is.
 fn take_cells<'a>(
     attribute: AttributeId,
-    unread: &mut [Items<'a, Cell<'a>>],
+    unread: &mut [Cells<'a>],
     row_numbers: &[u32],
 ) -> Result<Vec<(Cell<'a>, u32)>, Damaged> {
     let mut cells = Vec::new();
     for (place, row) in (0..unread.len()).zip(row_numbers) {
         unread.get(place + ROWS_AHEAD).inspect(|later| later.prefetch());
-        let mut rest = unread[place].clone();
-        if let Some(cell) = rest.next().transpose()?.filter(|cell| cell.attribute == attribute) {
-            cells.push((cell, *row));
-            unread[place] = rest;
-        }
+        cells.extend(unread[place].seek(attribute)?.map(|cell| (cell, *row)));
     }
     Ok(cells)
 }

@@ -50,6 +50,7 @@ use self::tail::TailText;
 pub(crate) use self::view::{Terms, TextView};
 use super::kind::{Benefit, Builder, Kind, NewRows, Prefetch, Source, cover};
 use crate::blocks::{Blocks, ensure};
+use crate::row::Cells;
 
 /// An index has a length for every row, even if only one has any text. The backlog's charge for a row
 /// covers this many. A chunk indexes further attributes only if they have a byte of text for each row,
@@ -235,22 +236,19 @@ fn text_sizes(schema: &Schema, documents: &[Document]) -> Vec<usize> {
     sizes
 }
 
-impl TextsBuilder<'_> {
-    /// Analyses the texts of one attribute. `order` has each row's place among the [`NewRows`].
-    fn invert(
-        &self,
-        (attribute, analysis): (AttributeId, Analysis),
-        order: &[u32],
-        room_bytes: u64,
-    ) -> Result<Option<Inverted>, Damaged> {
-        let mut inverter = Inverter::new(analysis, order.len() as u32, room_bytes);
-        for (&place, row) in order.iter().zip(0..) {
-            if let Some(cell) = self.rows.stored[place as usize].cell(attribute)? {
-                inverter.add(row, cell.texts()?);
-            }
+/// Analyses the texts of one attribute, which must come after any that `rows` were read for.
+fn invert(
+    (attribute, analysis): (AttributeId, Analysis),
+    rows: &mut [Cells<'_>],
+    room_bytes: u64,
+) -> Result<Option<Inverted>, Damaged> {
+    let mut inverter = Inverter::new(analysis, rows.len() as u32, room_bytes);
+    for (cells, row) in rows.iter_mut().zip(0..) {
+        if let Some(cell) = cells.seek(attribute)? {
+            inverter.add(row, cell.texts()?);
         }
-        inverter.finish()
     }
+    inverter.finish()
 }
 
 impl Builder for TextsBuilder<'_> {
@@ -263,13 +261,15 @@ impl Builder for TextsBuilder<'_> {
         prefetches: &mut Vec<Prefetch>,
     ) -> Result<Self::Layout, Damaged> {
         let NewRows { schema, populated, origins, mut text_room_bytes, .. } = self.rows;
-        let (mut indexes, mut order) = (Vec::new(), None);
+        let (mut indexes, mut rows) = (Vec::new(), Vec::new());
         let wanted = searchable(schema).filter(|(id, _)| populated.contains(id));
         for (attribute, analysis) in wanted.take(self.limit) {
             let old = Vec::from_iter(self.old.iter().filter(|it| it.attribute == attribute));
             let index = if old.is_empty() {
-                let order = order.get_or_insert_with(|| freshet_vector::invert(row_numbers));
-                self.invert((attribute, analysis), order, text_room_bytes)?
+                if rows.is_empty() {
+                    rows = self.rows.numbered_cells(row_numbers)?;
+                }
+                invert((attribute, analysis), &mut rows, text_room_bytes)?
             } else {
                 merge::merge(analysis, &old, (origins, row_numbers), text_room_bytes)?
             };
