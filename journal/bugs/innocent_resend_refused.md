@@ -3,8 +3,8 @@
 - **Status:** partly fixed
 - **Harm:** lost service
 - **Workaround:** Call again.
-- **Test:** `a_node_that_was_replaced_before_a_call_failed_does_not_stand_in_for_its_first_victim`, `an_old_death_does_not_seem_recent_because_a_witness_was_paused`, `a_resend_waits_for_a_node_that_is_paused_for_a_minute`, `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before`, `the_death_of_a_node_that_never_owned_the_namespace_is_not_held_against_a_change`, `an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied`, `nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it`, `a_node_that_exits_in_good_order_is_not_held_against_a_request`, `a_node_that_outlived_its_eviction_is_not_held_against_a_request_when_it_is_killed_later` and `a_client_that_insists_after_five_refusals_is_held_until_its_request_may_be_sent_again` in `testing/simulation/tests/scenarios/deadly_requests.rs`
-- **Left:** If two nodes are killed or crash while they have a request, or one does just after another that could have had its first attempt, the request is taken for deadly, and the SDK raises an error. A new call succeeds at once. `a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason` is expected to fail.
+- **Test:** `an_old_death_does_not_seem_recent_because_a_witness_was_paused`, `a_resend_waits_for_a_node_that_is_paused_for_a_minute`, `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before`, `the_death_of_a_node_that_never_owned_the_namespace_is_not_held_against_a_change`, `an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied`, `nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it`, `a_node_that_exits_in_good_order_is_not_held_against_a_request`, `a_node_that_outlived_its_eviction_is_not_held_against_a_request_when_it_is_killed_later` and `a_client_that_insists_after_five_refusals_is_held_until_its_request_may_be_sent_again` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Left:** If two nodes are killed or crash while they have a request, or one does just after another that could have had its first attempt, the request is taken for deadly, and the SDK raises an error. A new call succeeds at once. `a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason` and `a_node_that_was_replaced_before_a_call_failed_does_not_stand_in_for_its_first_victim` are expected to fail.
 
 ## How it showed
 
@@ -20,8 +20,6 @@ It came with the fix of [deadly_request](deadly_request.md). Nothing tells a rou
 - **An eviction is not a death.** The router calls the lost node's address. A process that was only evicted answers for its last 16 incarnations, and does not count. It is dead if the connection is refused, if another process
   answers, or if it is still silent 90 s after its eviction. That was 30 s, so a pause of 35 s counted as a death. Until then the request is held, and goes on as soon as either node answers.
 - **A loss stands in for the first victim only if it could have been one.** It must have come within 30 s before the resend went to its node, or 5 s after. For a change, that node must not outrank it, since only an owner runs a change.
-- **Nor does a node stand in that had been replaced before the first attempt failed.** An SDK's first resend follows that failure within 2 s. If another incarnation had taken the lost node's address by then, that node no longer had the attempt.
-  Its eviction alone shows nothing, since a node that thrashes keeps its client waiting. The rule leaves out requests with a key or of over 256 KiB, and parts of a query, whose resends may come later.
 - **A loss is dated by its first sighting.** A witness that woke from a pause made an old death look recent.
 - **A 200 clears the request's notes,** so they are not held against a later call of the same bytes. So does the answer that the same request was applied recently.
 - **A process says which incarnations it has outlived,** to every node, when it joins again and when it exits in good order. Those never count, whatever becomes of the process later.
@@ -34,7 +32,7 @@ The last three tests fail without these two rules, and pass with them.
 A process calls every node when it joins again or exits, and its exit waits up to 250 ms for that. There is one more message between nodes.
 
 A request that is under suspicion takes up to two more calls for each lost node. Witnesses' replies and one message between nodes have changed.
-A deadly change can kill a third node if its first attempt ran on an owner that placement did not prefer, as can any request that its client resends over 30 s after the first death, or first resends over 2 s after its victim was replaced.
+A deadly change can kill a third node if its first attempt ran on an owner that placement did not prefer, as can [any request that its client resends over 30 s after the first death](late_resend_kills_third.md).
 A harmless request that two machines lose power with is held for 90 s, where it was given up after 30 s.
 
 A cut that refuses connections, where most drop them, looks like a death while it lasts.
@@ -51,6 +49,8 @@ And a request may have been only waiting, for a namespace to open, a query's tur
 ## What failed
 
 Clearing a small write once it only waited for the bucket [let one kill five nodes](small_write_cleared_early.md), and was undone.
+Not counting a node that had been replaced 2 s before the first resend [let a later resend kill a third node](late_resend_kills_third.md), and was undone.
+On four real nodes, of which one was killed and restarted every 20 s under resends, that rule had cut the calls that were given up from 18 of 3,728 to none of 3,684. With a kill about every 7 s it did not help.
 To hold a suspect and then send it, or to refuse it so that the SDK retries, was weighed again. If a retry is sent in the end, a deadly one kills a third node. If none is, the call fails all the same, only later.
 A note for each first attempt would end the guess, at several calls between peers for every request, and was not built. Not counting silent nodes at all would let a request kill any number of machines,
 which `an_sdks_resends_kill_no_third_machine_though_dead_ones_refuse_no_connection` now checks.
@@ -75,7 +75,3 @@ Someone else staged a client that ignores `x-should-retry: false` and never stop
 Four real nodes, two of them of `f357e41`, were each restarted in the other's version under 3,242 resends. None failed, nobody was evicted, and each stop took about 2 s.
 
 At `c9951314`, `starved` 530004 gave up two or three calls in each of two runs. All nodes had been killed, and one was then paused for 35 s. To count neither would let a deadly request kill a third machine, so nothing was changed.
-
-The author of the rule for replaced nodes tried it on four real ones. One was killed and restarted every 20 s, four times, under resends. 18 of 3,728 calls were given up at `1bd9b7dc`, and none of 3,684 with the rule.
-With a kill about every 7 s it did not help: the check gave up one call before, and two after. In one the successor had joined under 2 s before the resend, and in the other no process took the dead one's address.
-To date a death by probing the address would cover those. It was not built, since then any client that resends over 2 s late could kill a third node.

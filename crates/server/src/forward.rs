@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster, RosterVersion, Rpc, Service, Wire};
+use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster, Rpc, Service, Wire};
 use freshet_model::{CopyRequest, Error, Name};
 use freshet_namespace::{Failure, PartCall, Probes, QueryText};
 use freshet_storage::receipts::RequestHash;
@@ -196,9 +196,6 @@ pub(crate) struct Note {
     /// The receiver is no witness at present, so it would not be told of the next attempt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_for_bystander: bool,
-    /// With a retry count of 0 or 1, a version of the roster that is older than the end of the first attempt.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) ended_after: Option<RosterVersion>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -231,9 +228,6 @@ pub(crate) struct Recalled {
     /// The retry count with which it was first given up, if it has been.
     #[serde(default)]
     pub(crate) given_up_at: Option<u8>,
-    /// The oldest [`Note::ended_after`] since it was last served.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) ended_after: Option<RosterVersion>,
 }
 
 impl Recalled {
@@ -244,7 +238,6 @@ impl Recalled {
         self.survivors.extend(other.survivors);
         self.acquitted.extend(other.acquitted);
         self.given_up_at = self.given_up_at.max(other.given_up_at);
-        self.ended_after = self.ended_after.into_iter().chain(other.ended_after).min();
     }
 }
 

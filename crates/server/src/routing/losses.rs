@@ -3,13 +3,11 @@
 //! An eviction is no evidence of a death: the process may be paused or cut off. So its address is asked.
 //! It is dead if nothing listens there, if another process does, or if it stays silent for long.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use freshet_cluster::{
-    CallError, Cluster, Incarnation, Member, RosterVersion, Service, View, Wire,
-};
-use freshet_host::{Host, Instant};
+use freshet_cluster::{CallError, Cluster, Incarnation, Member, Service, Wire};
+use freshet_host::Host;
 
 use crate::forward::{Message, Recalled, Request};
 
@@ -23,39 +21,6 @@ const DEAD_AFTER: Duration = Duration::from_secs(90);
 const RESENT_WITHIN: Duration = Duration::from_secs(30);
 /// A query can go to another replica before its first victim has been evicted.
 const EVICTED_WITHIN: Duration = Duration::from_secs(5);
-/// An SDK's first resend reaches a router within this time of the failure of its first attempt, unless
-/// its body is larger than this. It pauses for half a second, or for the one that a 503 asks for.
-const FIRST_RESENT_WITHIN: Duration = Duration::from_secs(2);
-const PROMPT_BODY_BYTES: usize = 256 << 10;
-const REMEMBERED_VERSIONS: usize = 64;
-
-/// The last versions of the roster, each with a time by which this node had seen it.
-#[derive(Default)]
-pub(super) struct Versions(VecDeque<(RosterVersion, Instant)>);
-
-impl Versions {
-    pub(super) fn see(&mut self, version: RosterVersion, now: Instant) {
-        if self.0.front().is_none_or(|(latest, _)| *latest != version) {
-            self.0.push_front((version, now));
-            self.0.truncate(REMEMBERED_VERSIONS);
-        }
-    }
-
-    /// One that is older than the end of the first attempt, if the attempt that was `received` then can tell.
-    pub(super) fn before_first_failure(
-        &self,
-        request: &Request,
-        received: Instant,
-    ) -> Option<RosterVersion> {
-        // A part of a query is routed long after it came, and a client with keys has a back-off of its own.
-        let is_prompt = request.retry_count <= Some(1)
-            && request.body.len() <= PROMPT_BODY_BYTES
-            && request.step.is_none()
-            && request.idempotency_key.is_none();
-        let old = self.0.iter().find(|(_, seen)| *seen + FIRST_RESENT_WITHIN <= received);
-        old.filter(|_| is_prompt).map(|(version, _)| *version)
-    }
-}
 
 /// What has become of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,25 +41,14 @@ pub(super) fn earlier_victims(
     request: &Request,
     recalled: &Recalled,
     holder: &Member,
-    view: &View,
 ) -> BTreeSet<Incarnation> {
     let sent = recalled.holders.iter().filter(|(node, _)| *node == holder.incarnation);
     let Some(sent_ago) = sent.map(|(_, ago)| *ago).min() else { return BTreeSet::new() };
     let in_time = sent_ago.saturating_sub(EVICTED_WITHIN)..=sent_ago + RESENT_WITHIN;
-    // An evicted process may work on, and keep its client waiting. One whose address another has taken cannot.
-    let was_replaced_before = |node: &Member| {
-        let mut all = view.roster.members.iter().chain(recalled.lost.iter().map(|(it, _)| it));
-        all.any(|next| {
-            next.address == node.address
-                && next.incarnation > node.incarnation
-                && Some(next.incarnation.admitted) <= recalled.ended_after
-        })
-    };
     let may_have_had_it = |(node, lost_ago): &&(Member, Duration)| {
         // One that had given up its weight was most likely stopped on purpose.
         node.weight > 0
             && in_time.contains(lost_ago)
-            && !was_replaced_before(node)
             && !(request.operation.changes_state() && holder.outranks(node, &request.name))
     };
     // A witness that was paused sees a loss late, so only the first sighting dates it.

@@ -271,10 +271,7 @@ impl Router {
                 Either::Right((refusal, first)) => (first.await.or(refusal), "first"),
             }
         };
-        let (reply, winner) = self
-            .suspects
-            .watch_hedge(request, progress.received, [choice.node, second], race)
-            .await;
+        let (reply, winner) = self.suspects.watch_hedge(request, [choice.node, second], race).await;
         let winner = if reply.is_some() { winner } else { "neither" };
         metrics::counter!("freshet_hedged_queries_total", "winner" => winner).increment(1);
         reply
@@ -341,18 +338,17 @@ impl Router {
         view: &View,
     ) -> Outcome {
         let silent = progress.silent.lock().clone();
-        let noted =
-            match self.suspects.judge(request, progress.received, &silent, target.node).await {
-                Verdict::Send(noted) => noted,
-                Verdict::Wait => return Outcome::Unavailable("two nodes failed to reply".into()),
-                Verdict::GiveUp => {
-                    tracing::warn!(request = request.id, namespace = %request.name, "{DEADLY}");
-                    return Outcome::Replied(Reply {
-                        is_final: true,
-                        ..progress.give_up(DEADLY.into())
-                    });
-                }
-            };
+        let noted = match self.suspects.judge(request, &silent, target.node).await {
+            Verdict::Send(noted) => noted,
+            Verdict::Wait => return Outcome::Unavailable("two nodes failed to reply".into()),
+            Verdict::GiveUp => {
+                tracing::warn!(request = request.id, namespace = %request.name, "{DEADLY}");
+                return Outcome::Replied(Reply {
+                    is_final: true,
+                    ..progress.give_up(DEADLY.into())
+                });
+            }
+        };
         // Judging took time, in which this process may have been paused.
         if request.operation.changes_state()
             && let Err(error) =

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 
-use super::losses::{CALL_LIMIT, Fate, Versions, earlier_victims, fate_of_lost, loss_of};
+use super::losses::{CALL_LIMIT, Fate, earlier_victims, fate_of_lost, loss_of};
 use super::survivors::Survivors;
 use super::witness::{REMEMBERED_FOR, Witness};
 use crate::forward::{Message, Note, Recalled, Request, Stage};
@@ -58,7 +58,6 @@ struct Shared {
     host: Host,
     cluster: Cluster,
     witness: Mutex<Witness>,
-    versions: Mutex<Versions>,
     survivors: Survivors,
     repeating: Semaphore,
 }
@@ -83,8 +82,8 @@ pub(super) struct Noted {
 impl Suspects {
     pub(super) fn new(host: Host, cluster: Cluster) -> Self {
         let survivors = Survivors::new(host.clone(), cluster.clone());
-        let ((witness, versions), repeating) = (Default::default(), Semaphore::new(MAX_REPEATING));
-        let shared = Arc::new(Shared { host, cluster, witness, versions, survivors, repeating });
+        let (witness, repeating) = (Mutex::default(), Semaphore::new(MAX_REPEATING));
+        let shared = Arc::new(Shared { host, cluster, witness, survivors, repeating });
         Self {
             _reviewing: shared.host.spawn(vital::task("suspects", shared.clone().review_notes())),
             shared,
@@ -117,7 +116,6 @@ impl Suspects {
     pub(super) async fn judge(
         &self,
         request: &Request,
-        received: Instant,
         silent: &[Incarnation],
         target: Incarnation,
     ) -> Verdict {
@@ -126,7 +124,7 @@ impl Suspects {
         }
         // Without a retry count, a client's resend could not be told from a new request anyway.
         let (noted, mut recalled) = match request.retry_count {
-            Some(_) => self.note(request, received, silent, target).await,
+            Some(_) => self.note(request, silent, target).await,
             None => (None, Recalled::default()),
         };
         if request.retry_count == Some(0) {
@@ -165,7 +163,7 @@ impl Suspects {
         if let [&holder] = Vec::from_iter(victims.keys())[..] {
             let view = self.shared.cluster.view();
             let line = view.member(holder).or(loss_of(recalled, holder).map(|(line, _)| line));
-            let earlier = line.map(|holder| earlier_victims(request, recalled, holder, &view));
+            let earlier = line.map(|holder| earlier_victims(request, recalled, holder));
             let mut earlier = earlier.unwrap_or_default();
             earlier.remove(&holder);
             victims.extend(self.fates(earlier, recalled).await);
@@ -198,7 +196,6 @@ impl Suspects {
     pub(super) async fn watch_hedge<T>(
         &self,
         request: &Request,
-        received: Instant,
         nodes: [Incarnation; 2],
         race: impl Future<Output = T>,
     ) -> T {
@@ -208,7 +205,7 @@ impl Suspects {
         }
         let keep_notes = async {
             self.shared.host.sleep(NOTE_HEDGE_AFTER).await;
-            let _notes = join_all(nodes.map(|node| self.note(request, received, &[], node))).await;
+            let _notes = join_all(nodes.map(|node| self.note(request, &[], node))).await;
             std::future::pending().await
         };
         tokio::select! {
@@ -222,15 +219,13 @@ impl Suspects {
     async fn note(
         &self,
         request: &Request,
-        received: Instant,
         silent: &[Incarnation],
         node: Incarnation,
     ) -> (Option<Noted>, Recalled) {
         let witnesses = self.shared.best_ranked(request, silent, WITNESSES);
         // A node that is dead already must not be noted even for a moment, in which it would count.
         let stage = if self.is_alive(node).await { Stage::Sent } else { Stage::NotSent };
-        let ended_after = self.shared.versions.lock().before_first_failure(request, received);
-        let note = Note { ended_after, ..note_of(request, node, stage) };
+        let note = note_of(request, node, stage);
         // Made first, so that the note is taken back even if the client hangs up meanwhile.
         let noted = Noted { shared: self.shared.clone(), witnesses, note };
         let recalled = self.shared.tell(&noted.witnesses, note).await;
@@ -285,9 +280,7 @@ impl Shared {
 
     async fn review_notes(self: Arc<Self>) {
         loop {
-            let version = self.cluster.view().roster.version;
             let last_round = self.host.now();
-            self.versions.lock().see(version, last_round);
             self.host.sleep(REVIEW_INTERVAL).await;
             let old = {
                 let (mut witness, view) = (self.witness.lock(), self.cluster.view());
@@ -304,15 +297,8 @@ impl Shared {
     /// If `node` knows that it has served the request, forgets the note from when that was `sent`, and older ones.
     async fn review(&self, (fingerprint, node): (u64, Incarnation), sent: Instant) {
         let (stage, age) = (Stage::NotSent, Duration::ZERO);
-        let question = Note {
-            fingerprint,
-            node,
-            stage,
-            retry_count: 0,
-            age,
-            is_for_bystander: true,
-            ended_after: None,
-        };
+        let question =
+            Note { fingerprint, node, stage, retry_count: 0, age, is_for_bystander: true };
         if self.tell_one(node, question).await.is_some_and(|it| it.acquitted.contains(&node)) {
             self.witness(Note { stage: Stage::Served, age: self.host.now() - sent, ..question });
         }
@@ -396,15 +382,7 @@ impl Shared {
 
 fn note_of(request: &Request, node: Incarnation, stage: Stage) -> Note {
     let (fingerprint, retry_count) = (fingerprint(request), request.retry_count.unwrap_or(0));
-    Note {
-        fingerprint,
-        node,
-        stage,
-        retry_count,
-        age: Duration::ZERO,
-        is_for_bystander: false,
-        ended_after: None,
-    }
+    Note { fingerprint, node, stage, retry_count, age: Duration::ZERO, is_for_bystander: false }
 }
 
 /// The same for every attempt at a request, and cheap however large that is. A wrong match costs at

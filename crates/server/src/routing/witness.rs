@@ -49,7 +49,6 @@ struct Past {
 #[derive(Default)]
 struct Call {
     expires: Instant,
-    ended_after: Option<RosterVersion>,
     refused_for: Duration,
     refused_until: Instant,
 }
@@ -106,7 +105,6 @@ impl Witness {
             given_up_at: notes.clone().filter_map(|(_, kept)| kept.given_up_at).max(),
             holders: notes.map(|((_, node), kept)| (*node, now - kept.sent)).collect(),
             acquitted: served.map(|((_, node), _)| *node).collect(),
-            ended_after: self.calls.get(&note.fingerprint).and_then(|call| call.ended_after),
             ..Recalled::default()
         }
     }
@@ -115,13 +113,7 @@ impl Witness {
         let has_room = self.calls.len() < MAX_NOTES || self.calls.contains_key(&note.fingerprint);
         match note.stage {
             Stage::Sent | Stage::NotSent if has_room && !note.is_for_bystander => {
-                let call = self.calls.entry(note.fingerprint).or_default();
-                call.expires = now + REMEMBERED_FOR;
-                if note.retry_count <= 1 {
-                    // A router that names no version rules no death out.
-                    let version = note.ended_after.unwrap_or(RosterVersion(0));
-                    call.ended_after = Some(call.ended_after.map_or(version, |it| it.min(version)));
-                }
+                self.calls.entry(note.fingerprint).or_default().expires = now + REMEMBERED_FOR;
             }
             // News that is repeated may be older than the present call.
             Stage::Served if note.age.is_zero() => _ = self.calls.remove(&note.fingerprint),

@@ -284,6 +284,42 @@ fn an_sdks_resends_kill_no_third_node_though_each_victim_is_replaced_at_once() {
     }
 }
 
+/// Sends one call of a deadly copy, whose first resend is `late`, and starts each victim again at once.
+fn check_a_late_first_resend(late: Duration, complaint: &str) {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let requests = async {
+                for count in 0..5 {
+                    // Its router dies with it, so the first attempt ends with its victim.
+                    client
+                        .send_numbered(ranked(client)[0], DEADLY, &copy(), count, ms(60_000))
+                        .await;
+                    sleep(if count == 0 { late } else { ms(1_000) }).await;
+                }
+            };
+            let restart = |node| {
+                client.fleet.kill(node);
+                client.fleet.start(node);
+            };
+            assert_eq!(count_victims_of(client, requests, restart).await, 2, "{complaint}");
+        },
+    );
+}
+
+#[test]
+fn a_first_resend_that_comes_seconds_after_its_victim_was_replaced_kills_no_third_node() {
+    for late in [8_000, 20_000] {
+        check_a_late_first_resend(ms(late), "its first victim was not counted");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug late_resend_kills_third")]
+fn a_first_resend_that_comes_a_minute_late_kills_no_third_node() {
+    check_a_late_first_resend(ms(60_000), "known bug late_resend_kills_third");
+}
+
 #[test]
 fn a_client_that_never_stops_resending_is_held_for_longer_after_each_death() {
     tell(
