@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `a_request_that_was_served_and_then_turns_deadly_kills_no_third_node` and `a_read_that_kills_its_node_counts_though_its_router_has_lost_the_bucket` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Test:** `a_request_that_was_served_and_then_turns_deadly_kills_no_third_node` in `testing/simulation/tests/scenarios/acquittals.rs`, and `a_read_that_kills_its_node_counts_though_its_router_has_lost_the_bucket` in `testing/simulation/tests/scenarios/deadly_requests.rs`
 
 ## How it showed
 

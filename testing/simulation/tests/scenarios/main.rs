@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
 mod absences;
+mod acquittals;
 mod background_copies;
 mod backup_races;
 mod backup_stores;
