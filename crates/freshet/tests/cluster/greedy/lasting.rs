@@ -155,8 +155,7 @@ async fn a_node_stays_within_its_memory_beside_the_backlog_of_a_far_larger_one()
     node.kill().await;
     node.set_variable("FRESHET_MEMORY", "200MiB");
     node.start().await.unwrap();
-    let path = format!("/v2/namespaces/{NAME}");
-    settled(async || site.client.send("DELETE", &path, String::new()).await).await.ok().unwrap();
+    site.delete().await;
 }
 
 #[tokio::test]
@@ -170,7 +169,7 @@ async fn a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_lar
     node.kill().await;
     node.set_variable("FRESHET_MEMORY", "200MiB");
     node.start().await.unwrap();
-    settled(async || site.client.delete(NAME).await).await.ok().unwrap();
+    site.delete().await;
     write().await.ok().unwrap();
     assert_eq!(settled(async || site.client.metadata(NAME).await).await.status, 404);
     let peak = node.usage().unwrap().peak_resident_bytes;
@@ -204,7 +203,7 @@ async fn a_small_node_deletes_a_namespace_whose_log_is_full_of_a_larger_nodes_re
     node.set_variable("FRESHET_MEMORY", "200MiB");
     node.set_variable("FRESHET_BACKLOG_LIMIT", "256MiB");
     node.start().await.unwrap();
-    settled(async || site.client.delete(NAME).await).await.ok().unwrap();
+    site.delete().await;
     keyed(9_999).write(NAME, &last).await.unwrap();
     assert_eq!(settled(async || site.client.metadata(NAME).await).await.status, 404);
     let peak = node.usage().unwrap().peak_resident_bytes;

@@ -67,6 +67,15 @@ impl Site {
         self.watched(tokio::time::timeout(PATIENCE, written)).await.unwrap().ok().unwrap();
     }
 
+    /// A deletion that has to succeed, and so has its resend. One that reads a large backlog may be applied
+    /// after its time is up. Without a key, its resend would be a new request, and get a 404.
+    pub async fn delete(&self) {
+        let client = self.client.clone().with_header("idempotency-key", "deletion");
+        for _attempt in 0..2 {
+            settled(async || client.delete(NAME).await).await.ok().unwrap();
+        }
+    }
+
     pub async fn send(&self, path: &str, body: &str) -> Reply {
         let path = format!("/v2/namespaces/{NAME}{path}");
         self.client.send("POST", &path, body.to_owned()).await.unwrap()
