@@ -4,8 +4,11 @@ use freshet_local::{Client, KeyKind};
 use futures::future::join_all;
 use serde_json::json;
 
-use crate::fixture::{Cluster, until_true};
+use crate::fixture::{Cluster, owner_of, until_true};
 use crate::table::Table;
+
+/// The node that placement prefers for the name "followed". Every build hashes names alike.
+const HOME: &str = "node-2";
 
 /// Three nodes that all have a ready replica of a table.
 async fn followed(flags: &[&str]) -> (Cluster, Table) {
@@ -115,6 +118,11 @@ async fn warm_queries_on_followers_make_no_bucket_request_unless_they_probe() {
 
 async fn a_follower_answers_while_the_owner_is_paused(flags: &[&str]) {
     let (cluster, mut table) = followed(flags).await;
+    // Any other owner only stands in after a stall, and is about to swap parts with a follower.
+    until_true("the namespace is at home", async || {
+        owner_of(&table.name, &cluster.client(0)).await == HOME
+    })
+    .await;
     let cast = cluster.cast(&table.name).await;
     table.upsert(&cast.through_owner, 400..600, 2).await;
     // Once it has answered by asking, it knows that this write was applied.
