@@ -19,7 +19,7 @@ pub fn render_explanation(request: &QueryRequest, metadata: &Metadata) -> Result
     let mut plan = Plan { schema, lines: Vec::new() };
     let (rows, unindexed) = (size.rows, size.unindexed_rows);
     plan.line(0, format!("{rows} rows; {unindexed} recent changes are searched in memory"));
-    request.bind(schema)?.iter().for_each(|query| plan.query(query));
+    request.bind(schema)?[..request.asked()].iter().for_each(|query| plan.query(query));
     Ok(json!({"plan_text": plan.lines.join("\n")}).to_string().into_bytes())
 }
 

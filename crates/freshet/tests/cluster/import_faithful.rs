@@ -279,6 +279,14 @@ async fn an_index_that_pandas_stores_as_a_range_is_a_column() {
 }
 
 #[tokio::test]
+async fn a_range_is_a_column_at_any_level_of_an_index() {
+    let cluster = Cluster::start(1, &[]).await;
+    tool(&cluster, &format!("import m {}", parquet("range_levels"))).await.ok();
+    assert_eq!(column(&cluster, "m", "page").await, json!([10, 11]));
+    assert_eq!(column(&cluster, "m", "line").await, json!([1, 3]));
+}
+
+#[tokio::test]
 async fn a_period_of_pandas_is_no_number_unless_it_is_declared() {
     let cluster = Cluster::start(1, &[]).await;
     let line = format!("import m {}", parquet("periods"));

@@ -106,6 +106,18 @@ async fn a_partition_keeps_its_column_however_it_is_named() {
 }
 
 #[tokio::test]
+async fn a_folder_fills_no_empty_cell_of_a_column_that_the_file_has() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    std::fs::create_dir_all(folder.0.path().join("year=1/plain/status=raw")).unwrap();
+    let file = save(&folder, "year=1/plain/status=raw/0.csv", "id,status,year\n1,signed,7\n2,,\n");
+    for path in std::path::Path::new(&file).ancestors().take(5) {
+        tool(&cluster, &format!("import m {}", path.display())).await.ok();
+        let rows = [json!({"id": 1, "status": "signed", "year": 7}), json!({"id": 2})];
+        assert_eq!(exported(&cluster, "m").await.1, rows);
+    }
+}
+
+#[tokio::test]
 async fn the_files_of_a_delta_table_are_refused() {
     let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
     std::fs::create_dir(folder.0.path().join("_delta_log")).unwrap();

@@ -156,3 +156,36 @@ async fn an_offset_skips_no_row_for_its_unknown_score() {
         assert_eq!(across(&cluster, query).await, ids);
     }
 }
+
+#[tokio::test]
+async fn a_negative_overflow_beside_a_small_part_shifts_no_page() {
+    let cluster = Cluster::start(1, &[]).await;
+    let rows = json!({"id": [1, 2, 3], "x": [-f64::MAX, 2.5, 3.5]});
+    assert_eq!(write(&cluster, "m", json!({"upsert_columns": rows})).await, 200);
+    let sum = json!(["Sum", [["Product", 2, ["Attribute", "x"]], ["id", "Gt", 0]]]);
+    let mut query = json!({"top_k": 9, "offset": 1, "rank_by": ["Max", [0, sum]]});
+    assert_eq!(statuses(&cluster, query.clone()).await, [400; 2]);
+    query["filters"] = json!(["id", "Gt", 1]);
+    assert_eq!(across(&cluster, query).await, json!([2]));
+}
+
+#[tokio::test]
+async fn a_later_page_may_have_as_many_patterns_as_the_first_and_is_explained_once() {
+    let cluster = Cluster::start(1, &[]).await;
+    let rows = json!({"id": [1, 2], "x": [1.5, 2.5], "name": ["a0", "a1"]});
+    let body =
+        json!({"upsert_columns": rows, "schema": {"name": {"type": "string", "glob": true}}});
+    assert_eq!(write(&cluster, "m", body).await, 200);
+    let x = json!(["Max", [0, ["Attribute", "x"]]]);
+    let page = |patterns: usize| {
+        let globs =
+            Vec::from_iter((0..patterns).map(|it| json!(["name", "Glob", format!("?{it}")])));
+        json!({"top_k": 9, "offset": 1, "filters": ["Or", globs], "rank_by": ["Product", 0.5, ["Sum", [x, x]]]})
+    };
+    assert_eq!(statuses(&cluster, page(32)).await, [200; 2]);
+    assert_eq!(statuses(&cluster, page(33)).await, [400; 2]);
+    let client = cluster.client(0);
+    let reply = client.send("POST", "/v2/namespaces/m/explain_query", page(1).to_string()).await;
+    let plan = reply.unwrap().ok().unwrap()["plan_text"].to_string();
+    assert_eq!(plan.matches("from offset").count(), 1, "{plan}");
+}

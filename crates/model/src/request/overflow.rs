@@ -13,6 +13,11 @@ impl QueryRequest {
         self
     }
 
+    /// How many of its queries the client sent. They come before the probes.
+    pub fn asked(&self) -> usize {
+        self.0.iter().take_while(|query| !query.is_probe).count()
+    }
+
     /// Checks its final `answers`, and drops those of its probes. The sum of one part may overflow
     /// though that of all does not.
     pub fn finish(&self, answers: &mut Vec<Answer>) -> Result<(), Error> {
@@ -26,7 +31,7 @@ impl QueryRequest {
                 refuse!("a score overflows a float: use lesser weights");
             }
         }
-        answers.truncate(self.0.iter().take_while(|query| !query.is_probe).count());
+        answers.truncate(self.asked());
         Ok(())
     }
 }

@@ -126,8 +126,10 @@ impl QueryRequest {
 
     /// Checks every query against `schema`.
     pub fn bind(&self, schema: &Schema) -> Result<Vec<Query>, Error> {
-        let binder = Binder::new(schema, Purpose::Query);
-        let queries = self.0.iter().map(|subquery| subquery.bind_with(&binder));
+        // Probes only repeat the others' patterns, and so are counted apart.
+        let [own, of_probes] = [(); 2].map(|()| Binder::new(schema, Purpose::Query));
+        let queries =
+            self.0.iter().map(|it| it.bind_with(if it.is_probe { &of_probes } else { &own }));
         let queries = queries.collect::<Result<Vec<_>, _>>()?;
         if self.0.iter().any(|subquery| subquery.is_fused) {
             check_fused_names(&queries, schema)?;

@@ -60,8 +60,8 @@ impl ScoreRequest {
     /// Whether a part of it can overflow, and something around that part can lessen it again.
     pub(super) fn may_hide_overflow(&self) -> bool {
         match self {
-            // Of two vast parts, one may be negative.
-            Self::Sum(parts) if parts.iter().filter(|it| it.is_vast()).count() > 1 => true,
+            // One part may be of the other sign.
+            Self::Sum(parts) if parts.len() > 1 && self.greatest_size().is_infinite() => true,
             Self::Sum(parts) | Self::Max(parts) => parts.iter().any(Self::may_hide_overflow),
             Self::Product(1.0.., part) => part.may_hide_overflow(),
             Self::Product(_, part) | Self::Curve(_, part) => {
@@ -69,11 +69,6 @@ impl ScoreRequest {
             }
             _ => false,
         }
-    }
-
-    /// Whether it can be great enough to count beside the greatest float.
-    fn is_vast(&self) -> bool {
-        (f64::MAX + self.greatest_size()).is_infinite()
     }
 
     /// How far it can be from zero, whatever the rows and their types.

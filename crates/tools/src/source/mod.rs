@@ -95,16 +95,26 @@ impl Input {
     /// The distinct texts of one column. There are none unless the files are CSV.
     pub fn values_in_csv(&self, column: &str) -> Result<BTreeSet<String>> {
         let (files, format) = match &self.attributes {
-            Some(path) => files::find(std::slice::from_ref(path), None)?,
-            None => files::find(&self.paths, self.format)?,
+            Some(path) => self.find(std::slice::from_ref(path), None)?,
+            None => self.find(&self.paths, self.format)?,
         };
         let mut values = BTreeSet::new();
         for File { path, partition } in files.iter().filter(|_| format == Format::Csv) {
             let own = csv::values(path, &self.dialect, column).with_context(|| reading(path))?;
-            values.extend(partition.text(column).filter(|_| own.is_empty()));
+            values.extend(partition.text(column));
             values.extend(own);
         }
         Ok(values)
+    }
+
+    /// A row of CSV has no entry for a null, so only its header tells what a folder may add.
+    fn find(&self, paths: &[PathBuf], format: Option<Format>) -> Result<(Vec<File>, Format)> {
+        let (mut files, format) = files::find(paths, format)?;
+        for File { path, partition } in files.iter_mut().filter(|_| format == Format::Csv) {
+            let names = csv::names(path, &self.dialect).with_context(|| reading(path))?;
+            names.iter().for_each(|name| partition.leave_out(name));
+        }
+        Ok((files, format))
     }
 
     /// The rows of one file after another. Only one is open at a time.
@@ -115,7 +125,7 @@ impl Input {
         declared: &Declared,
         bar: &ProgressBar,
     ) -> Result<Source> {
-        let (files, format) = files::find(paths, format)?;
+        let (files, format) = self.find(paths, format)?;
         let Reader { implied, open } = self.survey(&files, format, declared)?;
         let (dropped, bar) = (self.drop_column.clone(), bar.clone());
         let records = files.into_iter().flat_map(move |File { path, mut partition }| {

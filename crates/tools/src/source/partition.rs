@@ -53,6 +53,13 @@ impl Partition {
         serde_json::from_str(self.inner.get(name).or(self.outer.get(name))?.get()).ok()
     }
 
+    /// For a column that the file has itself, whose empty cells stay null.
+    pub fn leave_out(&mut self, name: &str) {
+        for values in [&mut self.inner, &mut self.outer, &mut self.distant] {
+            values.retain(|it, _| it != name);
+        }
+    }
+
     /// For an export, whose rows are whole wherever it is kept.
     pub fn keep_only_inner(&mut self) {
         self.outer.clear();

@@ -55,6 +55,8 @@ for name, table in ("whole", whole), ("seconds", hour("s")), ("milliseconds", ho
 
 for name, frame in {
     "range_index": pd.DataFrame({"text": ["x", "y"]}, index=pd.RangeIndex(4101, 4105, 2, name="id")),
+    "range_levels": pd.DataFrame({"id": [1, 2]}, index=pd.MultiIndex.from_arrays(
+        [["a", "b"], pd.RangeIndex(10, 12), pd.RangeIndex(1, 5, 2)], names=["doc", "page", "line"])),
     "periods": pd.DataFrame({"id": [1], "month": [pd.Period("2024-01")]}),
 }.items():
     frame.to_parquet(pathlib.Path(__file__).with_name(f"{name}.parquet"))

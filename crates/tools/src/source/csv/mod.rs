@@ -82,6 +82,12 @@ fn open_checked(path: &Path, dialect: &Dialect) -> Result<Table> {
     Ok(table)
 }
 
+/// The names in a file's header.
+pub(super) fn names(path: &Path, dialect: &Dialect) -> Result<Vec<String>> {
+    check_is_plain_file(path)?;
+    Ok(Table::open(path, dialect, &ProgressBar::hidden())?.names.into_iter().flatten().collect())
+}
+
 /// In a file of one column, a blank line may be a null. That matters unless the rows have their own ids.
 fn check_blank_lines(path: &Path, dialect: &Dialect, id_column: &str) -> Result<()> {
     let mut table = Table::open(path, dialect, &ProgressBar::hidden())?;

@@ -83,10 +83,11 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
     bar.set_length(row_count);
     let (mut names, mut columns) = (Vec::new(), Vec::new());
     let projection = project(metadata.schema(), "", options, &mut names, &mut columns)?;
-    let index = note.range_index(row_count).filter(|it| !names.contains(&it.name));
-    names.extend(index.as_ref().map(|it| it.name.clone()));
-    let index = index.filter(|it| !dropped.contains(&it.name));
-    if let Some(pandas::RangeIndex { name, .. }) = &index {
+    let mut indexes = note.range_indexes(row_count);
+    indexes.retain(|it| !names.contains(&it.name));
+    names.extend(indexes.iter().map(|it| it.name.clone()));
+    indexes.retain(|it| !dropped.contains(&it.name));
+    for pandas::RangeIndex { name, .. } in &indexes {
         let field = Type::primitive_type_builder(name, Physical::INT64).build()?;
         columns.push(Column::of(name.clone(), &field.into(), declared));
     }
@@ -121,7 +122,9 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
     let records = bar.wrap_iter(rows).zip(1u64..).map(move |(row, number)| {
         let (mut fields, mut record) = (VecDeque::from(row?.into_columns()), Record::new());
         fields.extend(
-            index.as_ref().and_then(|it| Some((it.name.clone(), Field::Long(it.at(number - 1)?)))),
+            indexes
+                .iter()
+                .filter_map(|it| Some((it.name.clone(), Field::Long(it.at(number - 1)?)))),
         );
         while let Some((name, field)) = fields.pop_front() {
             if let Some(column) = columns.get(&name) {

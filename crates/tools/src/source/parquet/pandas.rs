@@ -34,10 +34,10 @@ impl Note {
     }
 
     /// A part of a table keeps the note of the whole. pandas then ignores the range, and so does this.
-    pub fn range_index(&self, rows: u64) -> Option<RangeIndex> {
-        let (index, last) =
-            (RangeIndex::deserialize(&self.0["index_columns"][0]).ok()?, rows.checked_sub(1)?);
-        (index.at(last).is_some() && index.at(rows).is_none()).then_some(index)
+    pub fn range_indexes(&self, rows: u64) -> Vec<RangeIndex> {
+        let levels = self.0["index_columns"].as_array().into_iter().flatten();
+        let ranges = levels.filter_map(|level| RangeIndex::deserialize(level).ok());
+        ranges.filter(|it| rows > 0 && it.at(rows - 1).is_some() && it.at(rows).is_none()).collect()
     }
 
     /// A period is stored as a count of its units since 1970.
