@@ -66,16 +66,8 @@ impl Workload {
             if is_in(first_life) {
                 last_in_life = began;
             }
-            let mut attempt = pin!(client.send_numbered(node, backup, copy, retry_count, patience));
-            let attempt = loop {
-                // The first life may begin and end while one attempt is under way.
-                tokio::select! {
-                    biased;
-                    attempt = &mut attempt => break attempt,
-                    () = sleep(ms(1)), if first_life.is_none() => first_life = self.life_of(source),
-                }
-            };
-            match attempt {
+            let attempt = client.send_numbered(node, backup, copy, retry_count, patience);
+            match self.watch_for_life(source, &mut first_life, attempt).await {
                 Attempt::Answered(Answer::Yes)
                     if retry_count > 0
                         && self.plan().deletes_namespaces()
@@ -96,13 +88,33 @@ impl Workload {
             if world.now() >= first_began.time + RESEND_LIMIT {
                 break;
             }
-            if retry_count == 0 && self.may_be_left_in_doubt(source) {
-                client.try_once(client.any_node(), source, self.upsert(), CALM_PATIENCE).await;
-            }
-            patience += dice.span(ms(4_000));
-            sleep(dice.millis(250..=750)).await;
+            let between_attempts = async {
+                if retry_count == 0 && self.may_be_left_in_doubt(source) {
+                    client.try_once(client.any_node(), source, self.upsert(), CALM_PATIENCE).await;
+                }
+                patience += dice.span(ms(4_000));
+                sleep(dice.millis(250..=750)).await;
+            };
+            self.watch_for_life(source, &mut first_life, between_attempts).await;
         }
         panic!("stuck: `{backup}` never answered {copy:?}");
+    }
+
+    /// Awaits `step`, during which the `first` life of `name` may begin and end.
+    async fn watch_for_life<T>(
+        &self,
+        name: &str,
+        first: &mut Option<LifeId>,
+        step: impl Future<Output = T>,
+    ) -> T {
+        let mut step = pin!(step);
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut step => return outcome,
+                () = sleep(ms(1)), if first.is_none() => *first = self.life_of(name),
+            }
+        }
     }
 
     /// `None` if the namespace does not exist.
