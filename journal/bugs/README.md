@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 662: 22 open, 25 partly fixed, 614 fixed, 1 refuted.
+There are 666: 22 open, 25 partly fixed, 618 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -197,6 +197,7 @@ There are 662: 22 open, 25 partly fixed, 614 fixed, 1 refuted.
 | [dropped_description](dropped_description.md) | fixed | wrong answer | After a small node had deleted a namespace, a resent update was answered with the schema of the next one |
 | [export_spans_a_restore](export_spans_a_restore.md) | fixed | wrong answer | An export, or a resumed import, did not notice a restore |
 | [flipped_peer_frame](flipped_peer_frame.md) | fixed | wrong answer | Frames between peers had no checksum, so one flipped bit stored a wrong value or reached another tenant |
+| [folder_fills_null_cells](folder_fills_null_cells.md) | fixed | wrong answer | An import filled a CSV file's empty cells from the name of its folder |
 | [folding_after_stemming](folding_after_stemming.md) | fixed | wrong answer | With `ascii_folding`, a word without its accents could miss the word with them |
 | [follower_misses_nearest_row](follower_misses_nearest_row.md) | fixed | wrong answer | A follower that was cut off left out the nearest row, if its distance was tiny |
 | [follower_of_a_lost_head](follower_of_a_lost_head.md) | fixed | wrong answer | A new follower said that a namespace did not exist, when its head and floor were lost |
@@ -216,6 +217,7 @@ There are 662: 22 open, 25 partly fixed, 614 fixed, 1 refuted.
 | [huge_distances](huge_distances.md) | fixed | wrong answer | A distance beyond the range of a 32-bit float was shown as another number |
 | [hyphenated_word_in_no_fragment](hyphenated_word_in_no_fragment.md) | fixed | wrong answer | A word that a line's end divided had no highlight, and was in no sentence |
 | [import_all_keeps_deleted_rows](import_all_keeps_deleted_rows.md) | fixed | wrong answer | After a rehearsal, a move kept rows that had been deleted since |
+| [import_loses_inner_range_index](import_loses_inner_range_index.md) | fixed | wrong answer | A Parquet import lost a range that was not the first level of an index |
 | [import_loses_range_index](import_loses_range_index.md) | fixed | wrong answer | A Parquet import lost a column that pandas kept as a range |
 | [import_misreads](import_misreads.md) | fixed | wrong answer | An import misread durations, pandas' default JSON and an emptied namespace |
 | [import_misreads_ordinary_files](import_misreads_ordinary_files.md) | fixed | wrong answer | `freshet import` gave ordinary files wrong types, and reported success |
@@ -243,6 +245,7 @@ There are 662: 22 open, 25 partly fixed, 614 fixed, 1 refuted.
 | [metadata_shows_half_an_update](metadata_shows_half_an_update.md) | fixed | wrong answer | The metadata showed half of an update |
 | [mixed_leases](mixed_leases.md) | fixed | wrong answer | A node without a lease passed on stale answers from an owner that had one |
 | [mixed_traffic](mixed_traffic.md) | fixed | wrong answer | One client's easy queries lowered another's recall |
+| [negative_overflow_shifts_page](negative_overflow_shifts_page.md) | fixed | wrong answer | A negative overflow beside a small part shifted every later page |
 | [new_copy_gets_abandoned_snapshot](new_copy_gets_abandoned_snapshot.md) | fixed | wrong answer | A new copy got the snapshot of an abandoned one |
 | [not_of_no_tokens](not_of_no_tokens.md) | fixed | wrong answer | `Not` of a text with no tokens left nothing out |
 | [old_sdk_is_told_not_found](old_sdk_is_told_not_found.md) | fixed | wrong answer | A 404 for a path made a live namespace seem absent |
@@ -496,6 +499,7 @@ There are 662: 22 open, 25 partly fixed, 614 fixed, 1 refuted.
 | [pins_fill_memory](pins_fill_memory.md) | fixed | lost service | Pinned namespaces kept a node short of memory for good |
 | [plain_no_op_is_held_in_an_outage](plain_no_op_is_held_in_an_outage.md) | fixed | lost service | In an outage, a write with neither header that changed nothing was held until its deadline |
 | [prefix_queries_refuse_writes](prefix_queries_refuse_writes.md) | fixed | lost service | Searches by prefix got their key's writes refused |
+| [probe_counts_patterns_twice](probe_counts_patterns_twice.md) | fixed | lost service | A later page was refused for patterns that the first page could have |
 | [probe_ignores_memory](probe_ignores_memory.md) | fixed | lost service | A follower's probe downloaded large entries without asking for memory |
 | [probe_loses_its_turn](probe_loses_its_turn.md) | fixed | lost service | A follower lost its place in the queue for probes |
 | [pulse_hides_failing_log](pulse_hides_failing_log.md) | fixed | lost service | A node whose small requests to the bucket succeeded never gave way, though its log could not be written |

@@ -22,7 +22,7 @@ allows one, and that has an `offset`, also has its first row sought and checked,
 
 ## Cost
 
-Such a query is searched twice. That takes a sum of two attributes under no curve, or a curve or a weight below 1 around a weighted attribute.
+Such a query is searched twice. That takes a sum that can overflow under no curve, or a curve or a weight below 1 around a weighted attribute.
 During an upgrade it can fail if older nodes hold some of its namespaces or segments.
 
 ## Attempts to break it
