@@ -2,25 +2,25 @@
 
 - **Status:** partly fixed
 - **Harm:** crash or hang
-- **Found by:** a reader of [another fix](innocent_resend_refused.md)
+- **Found by:** a reader of [another fix](innocent_resend_refused.md), and a tester of records of requests
 - **Test:** `a_first_resend_that_comes_seconds_after_its_victim_was_replaced_kills_no_third_node` in `testing/simulation/tests/scenarios/deadly_requests.rs`
-- **Left:** If the first resend reaches a node over 30 s after the first attempt killed one, three nodes die, and not two. The official SDKs pause for less. `a_first_resend_that_comes_a_minute_late_kills_no_third_node` is expected to fail.
+- **Left:** If the first resend reaches a node over 30 s after the first attempt killed one, three nodes die, and not two. An SDK is that late if the dead machine resets no connection, and its timeout is over about 30 s, as the default is. `a_first_resend_that_comes_a_minute_late_kills_no_third_node` is expected to fail.
 
 ## How it showed
 
-By reading, and then in the simulation, with seven nodes that start again as soon as they die. A copy that was staged as deadly was first
-resent 8 s after its first attempt, and killed three. That breaks promise L22. No deadly request is known.
+On five real nodes that start again as soon as they die, a write was staged as deadly. Its first victim reset no connection, so the Python SDK
+resent it after its timeout of 10 s. Three nodes died, in 5 of 5 runs. That breaks promise L22. No deadly request is known.
 
 ## Cause
 
 A first attempt leaves no note of where it ran, so a node that died in the 30 s before the resend stands in for its victim.
-To refuse fewer harmless requests, `f2de105b` left out any node that had been replaced 2 s before the first resend. It took that resend
-to follow the failure within 2 s, which a client with its own back-off, a slow proxy or a paused client does not do.
+To refuse fewer harmless requests, `f2de105b` left out any node that had been replaced 2 s before the first resend. It assumed that a replaced node keeps
+no client waiting, and that a client resends within 2 s. A machine that dies in silence breaks the first, and a client with its own back-off the second.
 
 ## Fix
 
-That rule is undone. It cannot be mended, since nothing in a resend says when the attempt before it failed: a prompt resend of a harmless request and a late one of a
-deadly request look the same. The test fails with the rule, with three nodes dead, and passes without it.
+That rule is undone. It cannot be mended, since nothing in a resend says when the attempt before it was sent: a prompt resend of a harmless request and a late one of a
+deadly request look the same. The test fails with the rule, with three nodes dead, and passes without it. The case that first showed it now costs two nodes, in 3 of 3 runs.
 
 ## Cost
 
@@ -31,5 +31,5 @@ Two optional fields of the witnesses' messages are gone. A build that has them r
 
 ## What failed
 
-The 30 s were five minutes at first, and harmless requests were then refused for deaths long past. `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before`
-guards against that. A note for every first attempt would end the guess, at several calls between peers for every request, and was not built.
+The 30 s were five minutes at first, and harmless requests were then refused for deaths long past. Any longer time makes that more common, and still leaves out a later resend.
+A note for every first attempt would end the guess, at several calls between peers for every request, and was not built.
