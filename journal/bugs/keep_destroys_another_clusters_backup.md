@@ -28,5 +28,4 @@ A cluster's id in the catalog. Adopting a bucket changes it, and it says nothing
 
 ## What it does not cover
 
-The lines that f7ab0146 wrote have no origin. For those, any head that records a deletion or a replacement is believed, until one backup has been taken by a later build.
 An old copy of the bucket has the same origins, so its namespaces pass for the later ones. Only those that it lacks are noticed.

@@ -7,68 +7,132 @@
 //! A restore may have been a drill. So it hands a namespace to another cluster only while the copy is still there, and
 //! either the original has not been backed up since, or neither has changed. Only that cluster's first backup makes its
 //! deletions count.
+//!
+//! An earlier build's line does not say whose it is, and a new cluster's clients may delete a name too. So there a
+//! deletion counts only in a cluster that [is the original](is_original).
 
+use freshet_bucket::Bucket;
 use freshet_model::{Error, Name, refuse};
 use freshet_storage::head::Head;
+use futures::{StreamExt, stream};
 
 use crate::archive::Archive;
+use crate::capture::{Captured, capture};
 use crate::catalog::{Catalog, HeadMark, Line};
 use crate::image::{File, Image};
-use crate::inventory::Folder;
+use crate::inventory::{Folder, Inventory};
 
-/// Fails unless `head` comes after the `previous` backup's line, if that has one. It has the `present` image, if the
-/// namespace exists.
-pub(crate) async fn check(
+const CONCURRENT_NAMESPACES: usize = 64;
+
+/// Whether the `previous` backup's lines without an origin are of the cluster in `source`. It shows that by having one
+/// of those very namespaces, and not from a restore. What cannot be read shows nothing.
+pub(crate) async fn is_original(
+    source: &Bucket,
     archive: &Archive,
-    (name, previous, folder): (&Name, &Catalog, &Folder),
-    head: Option<&Head>,
-    present: Option<&Image>,
-) -> Result<(), Error> {
-    let Some(line) = previous.namespaces.get(name) else { return Ok(()) };
-    if head.is_some_and(|head| is_same_cluster(head, present.is_some(), line)) {
-        return Ok(());
-    }
-    let advice = "Restore it, or give it up with `freshet backups erase`";
-    let Some((head, present)) = head.zip(present) else {
-        refuse!(
-            "the cluster lacks it, and is not known to have deleted the one that was backed up. {advice}"
-        );
+    previous: &Catalog,
+    inventory: &Inventory,
+) -> bool {
+    let shows_it = async |(name, line): (&Name, &Line)| {
+        let Captured { head, image, .. } = capture(&archive.host, source, name).await.ok()?;
+        let is_own = head.is_some_and(|it| it.restored_from.is_none() && it.restores.is_empty());
+        let created_at = image.filter(|_| is_own)?.contents.created_at;
+        let folder = inventory.get(name).cloned().unwrap_or_default();
+        Some(archive.image(name, &folder, line.image).await.ok()?.contents.created_at == created_at)
     };
-    let taken = line.carried_from.unwrap_or(previous.time);
-    let is_up_to_date = match head.restores.last() {
-        Some(restore) => {
-            let is_as_of = |stamp| present.is_unwritten_since(stamp);
-            restore.newest_backup >= taken
-                || restore.image == line.image && restore.stamp.is_none_or(is_as_of)
-        }
-        // An earlier build left no mark in a line, and no record of a restore in a head.
-        None => line.origin().is_none(),
-    };
-    let is_restored =
-        head.restored_from.is_some_and(|it| folder.files.contains_key(&File::Image(it)));
-    if !is_restored
-        && archive.image(name, folder, line.image).await?.contents.created_at
-            != present.contents.created_at
-    {
-        refuse!(
-            "the cluster never had the namespace that the backups hold under this name. {advice}"
-        );
-    }
-    if !is_up_to_date {
-        refuse!(
-            "another cluster has backed it up since this one got it. {advice}, or back up to another place"
-        );
-    }
-    Ok(())
+    let unmarked = previous.namespaces.iter().filter(|(_, line)| line.origin().is_none());
+    let shown = stream::iter(unmarked).map(shows_it).buffer_unordered(CONCURRENT_NAMESPACES);
+    shown.any(async |it| it == Some(true)).await
 }
 
-fn is_same_cluster(head: &Head, exists: bool, line: &Line) -> bool {
-    match line.head {
-        // An old copy of the cluster has the same origin, and may be from before the namespace's creation.
-        Some(HeadMark { origin: origin @ Some(_), generation }) => {
-            origin == head.origin && (exists || head.generation > generation)
+/// What a cluster's names are held against.
+pub(crate) struct Succession<'a> {
+    pub archive: &'a Archive,
+    pub previous: &'a Catalog,
+    /// See [`is_original`].
+    pub is_original: bool,
+}
+
+impl Succession<'_> {
+    /// Fails unless `head` comes after the previous backup's line, if that has one. It has the `present` image, if the
+    /// namespace exists.
+    pub async fn check(
+        &self,
+        (name, folder): (&Name, &Folder),
+        head: Option<&Head>,
+        present: Option<&Image>,
+    ) -> Result<(), Error> {
+        let Some(line) = self.previous.namespaces.get(name) else { return Ok(()) };
+        if head.is_some_and(|head| self.is_same_cluster(name, head, present.is_some())) {
+            return Ok(());
         }
-        // Nothing says whose the line is. A name that has only ever been created cannot have succeeded anything.
-        _ => head.restores.is_empty() && (head.deleted_at.is_some() || head.replacements() > 1),
+        let advice = "Restore it, or give it up with `freshet backups erase`";
+        let Some((head, present)) = head.zip(present) else {
+            refuse!(
+                "the cluster lacks it, and is not known to have deleted the one that was backed up. {advice}"
+            );
+        };
+        let taken = line.carried_from.unwrap_or(self.previous.time);
+        let is_up_to_date = match head.restores.last() {
+            Some(restore) => {
+                let is_as_of = |stamp| present.is_unwritten_since(stamp);
+                restore.newest_backup >= taken
+                    || restore.image == line.image && restore.stamp.is_none_or(is_as_of)
+            }
+            // An earlier build left no mark in a line, and no record of a restore in a head.
+            None => line.origin().is_none(),
+        };
+        if !self.is_same_namespace((name, folder), line, head, present).await? {
+            refuse!(
+                "the cluster never had the namespace that the backups hold under this name. {advice}"
+            );
+        }
+        if !is_up_to_date {
+            refuse!(
+                "another cluster has backed it up since this one got it. {advice}, or back up to another place"
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether the `head` alone shows that it comes after the one that was backed up.
+    pub fn is_same_cluster(&self, name: &Name, head: &Head, exists: bool) -> bool {
+        match self.previous.namespaces.get(name).and_then(|line| line.head) {
+            // An old copy of the cluster has the same origin, and may be from before the namespace's creation.
+            Some(HeadMark { origin: origin @ Some(_), generation }) => {
+                origin == head.origin && (exists || head.generation > generation)
+            }
+            // A name that has only ever been created cannot have succeeded anything.
+            _ => {
+                let has_ended_one = head.deleted_at.is_some() || head.replacements() > 1;
+                self.is_original && head.restores.is_empty() && has_ended_one
+            }
+        }
+    }
+
+    /// Whether the `present` namespace is that of the `line`, or was restored from one of its backups.
+    async fn is_same_namespace(
+        &self,
+        (name, folder): (&Name, &Folder),
+        line: &Line,
+        head: &Head,
+        present: &Image,
+    ) -> Result<bool, Error> {
+        let is_archived = |file| folder.files.contains_key(&file);
+        if head.restored_from.is_some_and(|it| it == line.image || is_archived(File::Image(it))) {
+            return Ok(true);
+        }
+        match self.archive.image(name, folder, line.image).await {
+            Ok(image) => Ok(image.contents.created_at == present.contents.created_at),
+            // No unrelated namespace has a segment or an entry of the same id.
+            Err(Error::Damaged(_)) if present.files().any(|(file, _)| is_archived(file)) => {
+                Ok(true)
+            }
+            Err(Error::Damaged(_)) if self.is_original && line.origin().is_none() => Ok(true),
+            Err(Error::Damaged(reason)) => Err(Error::Damaged(format!(
+                "{reason}. Nothing else shows that the cluster has the namespace that was backed up. \
+                 Restore it from an earlier backup, or give up its backups with `freshet backups erase`"
+            ))),
+            Err(error) => Err(error),
+        }
     }
 }

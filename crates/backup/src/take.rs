@@ -16,7 +16,7 @@ use freshet_model::{Error, Name, refuse};
 use freshet_storage::backup_notes::note_location;
 use freshet_storage::errors::unavailable;
 use freshet_storage::features;
-use freshet_storage::head::Head;
+use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
 use freshet_storage::paths::{self, FLOORS, HEADS, NAMES, Part};
 use futures::future::{BoxFuture, try_join_all};
@@ -24,18 +24,20 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::archive::Archive;
-use crate::capture::{Captured, capture};
+use crate::capture::{Captured, capture, read_head};
 use crate::catalog::{Catalog, HeadMark, Line, Selection};
+use crate::history::History;
 use crate::image::{File, Image, check_segment, decode_entry};
 use crate::inventory::{self, Inventory, list_in_ranges};
 use crate::layout::{self, CATALOGS, catalog_key, parse_catalog_key};
 use crate::lock::{Lock, locked};
 use crate::passes::{self, CONCURRENT_OBJECTS};
 use crate::pieces::{Pieces, checksum_bytes, with_checksum};
+use crate::placeholder;
 use crate::prune::{Pruned, prune, take_over};
 use crate::rekeying::{Rekey, TriedKeys, UnmatchedKeys, rekey};
+use crate::succession::{Succession, is_original};
 use crate::transfer::{Original, Transfers};
-use crate::{placeholder, succession};
 
 /// Of one file.
 const CONCURRENT_PIECES: usize = 32;
@@ -91,12 +93,13 @@ pub async fn take(
             list_names(source, selection, previous),
             inventory::list(&archive.bucket, previous.namespaces.keys(), &inherited.doomed)
         )?;
+        let is_original = is_original(source, archive, previous, &inventory).await;
         let (inventory, keys) = (Mutex::new(inventory), TriedKeys::default());
         let unmatched = &Mutex::new(UnmatchedKeys::of(rekeys));
         let backup = Backup {
             source,
             lock: &lock,
-            previous,
+            succession: Succession { archive, previous, is_original },
             transfers,
             rekeys,
             unmatched,
@@ -122,12 +125,14 @@ pub async fn take(
             previous.namespaces.get(name).is_none_or(|old| old.image != line.image)
         };
         let changed = catalog.namespaces.iter().filter(is_new).count();
-        let keep = keep.filter(|_| !findings.may_be_other_cluster);
+        let mut looked_for = previous.namespaces.keys().filter(|name| selection.includes(name));
+        let keep = keep.filter(|_| looked_for.all(|name| findings.succeeding.contains(name)));
         let age_ms = keep.and_then(|keep| i64::try_from(keep.as_millis()).ok());
         let oldest = age_ms.map_or(i64::MIN, |age| began.saturating_sub(age).min(time));
         history.add(catalog.clone());
         let pruned = async {
             inherited.finish(&lock).await?;
+            check_carried(archive, &history, &inventory, oldest).await?;
             prune(&lock, &history, inventory, oldest, Some(began), &BTreeSet::new()).await
         };
         let rekeyed = unmatched.lock().check();
@@ -187,11 +192,36 @@ fn lines(
     (lines, failures)
 }
 
+/// Fails if the backups before `oldest` have a state of a namespace whose carried image cannot be read. That state may
+/// be the only one that can be restored.
+async fn check_carried(
+    archive: &Archive,
+    history: &History,
+    inventory: &Inventory,
+    oldest: i64,
+) -> Result<(), Error> {
+    let is_at_stake = |(name, line): &(&Name, &Line)| {
+        line.carried_from.is_some()
+            && history.images_since(name, i64::MIN) != history.images_since(name, oldest)
+    };
+    let check = async |(name, line): (&Name, &Line)| {
+        let folder = inventory.get(name).cloned().unwrap_or_default();
+        match archive.image(name, &folder, line.image).await {
+            Err(Error::Damaged(reason)) => Err(Error::Damaged(format!(
+                "{reason}. No backup is removed until '{name}' is backed up again, or erased"
+            ))),
+            read => read.map(drop),
+        }
+    };
+    let lines = stream::iter(history.latest.namespaces.iter().filter(is_at_stake));
+    lines.map(check).buffered(CONCURRENT_OBJECTS).try_collect().await
+}
+
 /// The copying of one backup.
 struct Backup<'a> {
     source: &'a Bucket,
     lock: &'a Arc<Lock>,
-    previous: &'a Catalog,
+    succession: Succession<'a>,
     transfers: &'a Transfers,
     rekeys: &'a [Rekey],
     unmatched: &'a Mutex<UnmatchedKeys>,
@@ -203,8 +233,8 @@ struct Backup<'a> {
 /// What the namespaces have shown about a backup as a whole.
 #[derive(Default)]
 struct Findings {
-    /// Whether one of them does not [succeed](succession) what the archive has.
-    may_be_other_cluster: bool,
+    /// The names that are known to [succeed](Succession) what the archive has. Any other may be another cluster's.
+    succeeding: BTreeSet<Name>,
     /// The names that no namespace has ever had. A refused request leaves a head too.
     unused: BTreeSet<Name>,
 }
@@ -213,24 +243,11 @@ impl Backup<'_> {
     /// Brings a new image of the namespace into the archive, with all that it names. `None` if it does not exist.
     async fn back_up(&self, name: &Name) -> Result<Option<Line>, Error> {
         let archive = &self.lock.archive;
-        let Captured { head, image, is_unsettled } =
-            capture(&archive.host, self.source, name).await?;
-        let folder = self.inventory.lock().get(name).cloned().unwrap_or_default();
-        let succeeds = succession::check(
-            archive,
-            (name, self.previous, &folder),
-            head.as_ref(),
-            image.as_ref(),
-        )
-        .await;
-        self.findings.lock().may_be_other_cluster |= matches!(succeeds, Err(Error::Invalid(_)));
-        succeeds?;
+        let Captured { head, image, is_unsettled } = self.capture_successor(name).await?;
         if image.is_none() && head.as_ref().is_some_and(Head::is_new) {
             self.findings.lock().unused.insert(name.clone());
         }
-        let Some((head, mut image)) = head.zip(image) else { return Ok(None) };
-        self.unmatched.lock().note(&image.stored_under);
-        image.stored_under = rekey(self.rekeys, &image.stored_under);
+        let Some((head, image)) = head.zip(image) else { return Ok(None) };
         let (id, body) = image.encode();
         let (file, bytes) = (File::Image(id), body.len() as u64);
         let mark = HeadMark { origin: head.origin, generation: head.generation };
@@ -252,6 +269,32 @@ impl Backup<'_> {
             is_unsettled,
             head: Some(mark),
         }))
+    }
+
+    /// The name as it is to be stored, if it succeeds what the archive has.
+    async fn capture_successor(&self, name: &Name) -> Result<Captured, Error> {
+        let mut captured = match capture(&self.lock.archive.host, self.source, name).await {
+            Ok(captured) => captured,
+            Err(error) => {
+                // One damaged log must not keep every tenant's old backups.
+                if !matches!(error, Error::Unavailable(_))
+                    && let Ok(Some(SavedHead { head, .. })) = read_head(self.source, name).await
+                    && self.succession.is_same_cluster(name, &head, head.contents.is_some())
+                {
+                    self.findings.lock().succeeding.insert(name.clone());
+                }
+                return Err(error);
+            }
+        };
+        if let Some(image) = &mut captured.image {
+            self.unmatched.lock().note(&image.stored_under);
+            image.stored_under = rekey(self.rekeys, &image.stored_under);
+        }
+        let folder = self.inventory.lock().get(name).cloned().unwrap_or_default();
+        let Captured { head, image, .. } = &captured;
+        self.succession.check((name, &folder), head.as_ref(), image.as_ref()).await?;
+        self.findings.lock().succeeding.insert(name.clone());
+        Ok(captured)
     }
 
     /// Copies `to` the archive's bucket whatever that lacks of the image.

@@ -96,12 +96,18 @@ fn is_as_restored(found: Captured, id: ObjectId, image: &Image) -> bool {
             it.contents.schema.encryption.clone(),
         )
     };
-    // With no stamp on record, the restore has dated the namespace's creation.
-    let stamp = head.restores.last().and_then(|it| it.stamp);
-    head.restored_from == Some(id)
-        && present
-            .is_unwritten_since(stamp.unwrap_or(present.contents.created_at.saturating_add(1)))
-        && settings(&present) == settings(image)
+    let is_unwritten = match head.restores.last() {
+        // With no stamp on record, the restore has dated the namespace's creation.
+        Some(Restore { stamp, .. }) => present
+            .is_unwritten_since(stamp.unwrap_or(present.contents.created_at.saturating_add(1))),
+        // An earlier build left no record. What it uploaded shows its epoch, or else any entry counts.
+        None => {
+            let uploaded = head.segments().iter().find(|it| it.object != it.contents);
+            let epoch = uploaded.map_or(Epoch(0), |it| Epoch::of(it.object));
+            present.log.is_empty() && head.log_ends.all().all(|end| end.epoch < epoch)
+        }
+    };
+    head.restored_from == Some(id) && is_unwritten && settings(&present) == settings(image)
 }
 
 impl Restorer<'_> {

@@ -12,7 +12,7 @@ use crate::fixture::{Cluster, Folder, until_true};
 use crate::table::Table;
 use crate::tool::tool;
 
-async fn create<const COUNT: usize>(cluster: &Cluster, names: [&str; COUNT]) -> [Table; COUNT] {
+pub async fn create<const COUNT: usize>(cluster: &Cluster, names: [&str; COUNT]) -> [Table; COUNT] {
     let mut tables = names.map(|name| Table::new(name, 8));
     for table in &mut tables {
         table.upsert(&cluster.client(0), 0..50, 1).await;

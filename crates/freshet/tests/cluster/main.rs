@@ -7,6 +7,7 @@ mod access;
 mod audit_log;
 mod backpressure;
 mod backup_safety;
+mod backup_succession;
 mod backups;
 mod bench;
 mod caches;

@@ -122,7 +122,7 @@ struct Story<'a> {
     start: Bucket,
 }
 
-async fn copy_of(bucket: &Bucket) -> Arc<MemoryStore> {
+pub(super) async fn copy_of(bucket: &Bucket) -> Arc<MemoryStore> {
     let copy = Arc::new(MemoryStore::new());
     for Listed { key, .. } in list_all(bucket, "").await.unwrap() {
         if let Some(object) = bucket.get(&key).await.unwrap() {

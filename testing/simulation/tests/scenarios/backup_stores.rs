@@ -320,6 +320,54 @@ fn old_backups_expire_though_the_store_refuses_a_file() {
     );
 }
 
+/// Takes a backup that fails for one namespace with this `reason`. Says how many older ones it removes.
+async fn expired_despite(operator: &Operator, reason: &str) -> usize {
+    let Operator { host, cluster, archive } = operator;
+    let options = &Options { keep: Some(Duration::ZERO), ..Options::default() };
+    let transfers = &Transfers::new(host.clone(), 4 << 20);
+    let taken = freshet_backup::take(cluster, archive, transfers, options).await.unwrap();
+    assert!(format!("{:?}", taken.failures).contains(reason), "{taken:?}");
+    taken.pruned.unwrap().backups
+}
+
+#[test]
+fn no_backup_expires_while_the_store_does_not_show_whose_a_name_is() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let mut operator = Operator::new(client);
+            operator.back_up().await;
+            let fail = |_, key: &str, _| {
+                let outage = key.contains(NAME).then(|| StoreError::Failed("outage".into()));
+                async { outage.map_or(Ok(()), Err) }.boxed()
+            };
+            operator.cluster = operator.front(&operator.cluster, Box::new(fail));
+            assert_eq!(expired_despite(&operator, "Unavailable").await, 0);
+        },
+    );
+}
+
+#[test]
+fn old_backups_expire_though_a_log_of_the_same_cluster_is_damaged() {
+    tell(
+        |plan| plan.indexers = 0,
+        async |client| {
+            create(client).await;
+            let mut operator = Operator::new(client);
+            operator.back_up().await;
+            client.perform(NAME, remove(1)).await;
+            sleep(ms(3_000)).await;
+            let copy = super::backup_races::copy_of(&operator.cluster).await;
+            operator.cluster = Bucket::new(operator.host.clone(), copy);
+            let log = list_all(&operator.cluster, &format!("namespaces/{NAME}/log/")).await;
+            let keys = Vec::from_iter(log.unwrap().into_iter().map(|it| it.key));
+            operator.cluster.delete(&keys).await.unwrap();
+            assert_eq!(expired_despite(&operator, "Damaged").await, 1);
+        },
+    );
+}
+
 #[test]
 fn a_backup_is_saved_though_a_killed_erasure_has_yet_to_edit_a_damaged_catalog() {
     tell(

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use freshet_backup::{Archive, Line, Options, Restorer, Transfers};
+use freshet_backup::{Archive, Line, Options, Restored, Restorer, Transfers};
 use freshet_bucket::{Bucket, MemoryStore};
 use freshet_cluster::{ROSTER_KEY, read_roster};
 use freshet_format::envelope;
 use freshet_governor::Governor;
 use freshet_model::{Error, Name};
 use freshet_storage::head::SavedHead;
+use freshet_storage::head::restores::Restores;
 use freshet_storage::log::{Replay, seal};
 use freshet_storage::position::Epoch;
 use freshet_storage::unloaded_log::read_unloaded_receipts;
@@ -251,6 +252,34 @@ fn a_hold_that_only_its_mark_shows_is_not_restored_where_that_would_be_lost() {
             let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &[] };
             let restored = restorer.restore(1, &lines, Name::clone).await.unwrap();
             assert!(matches!(restored[..], [Err(Error::Invalid(_)), Ok(_)]), "{restored:?}");
+        },
+    );
+}
+
+#[test]
+fn what_an_earlier_build_restored_counts_as_restored_until_it_is_written() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let (world, (archive, lines)) = (&client.fleet.world, back_up(client, 0).await);
+            restore(client, 0, (archive.clone(), lines.clone())).await;
+            let (bucket, name) = (&world.bucket(0, &archive.host), Name::new("restored").unwrap());
+            let mut head = SavedHead::read(bucket, &name).await.unwrap().unwrap().head;
+            head.restores = Restores::default();
+            bucket.put(&freshet_storage::paths::head(&name), head.encode()).await.unwrap();
+
+            let (archive, transport) = (&archive, &*world.transport(0));
+            let transfers = &Transfers::new(archive.host.clone(), 4 << 20);
+            let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &[] };
+            let again = async || restorer.restore(2, &lines, |_| name.clone()).await.unwrap();
+            assert_eq!(again().await, [Ok(Restored::Earlier)]);
+            client.insist(0, "restored", &READ).await;
+            assert_eq!(again().await, [Ok(Restored::Earlier)]);
+            client.insist(client.unique(), "restored", &remove(1)).await;
+            assert_eq!(again().await, [Ok(Restored::ChangedSince)]);
+            client.await_index("restored").await;
+            assert_eq!(again().await, [Ok(Restored::ChangedSince)]);
         },
     );
 }

@@ -1,0 +1,114 @@
+//! What a backup believes of a cluster when the archive is damaged, or does not say whose it is.
+
+use std::path::{Path, PathBuf};
+
+use freshet_backup::Catalog;
+use freshet_format::envelope;
+
+use crate::backup_safety::create;
+use crate::backups::{files, start, time_of};
+use crate::fixture::Folder;
+use crate::table::Table;
+use crate::tool::tool;
+
+/// The files of `name` in the archive whose names begin with `kind`.
+fn stored(folder: &Folder, name: &str, kind: &str) -> Vec<PathBuf> {
+    let paths = files(&folder.0.path().join("data").join(name)).into_keys();
+    paths.filter(|it| it.file_name().unwrap().to_str().unwrap().starts_with(kind)).collect()
+}
+
+fn lose(folder: &Folder, name: &str, kind: &str) {
+    stored(folder, name, kind).iter().try_for_each(std::fs::remove_file).unwrap();
+}
+
+/// Gives every catalog lines like those of f7ab0146, which do not say what head they were taken from.
+fn remove_marks(folder: &Folder) {
+    let catalogs = |archive: &Path| {
+        let decode = |(path, bytes): (_, Vec<u8>)| (path, envelope::decode(&bytes).unwrap());
+        Vec::<(_, Catalog)>::from_iter(files(&archive.join("catalogs")).into_iter().map(decode))
+    };
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/archive-f7ab0146");
+    let (_, mut old) = catalogs(&fixture).remove(0).1.namespaces.pop_first().unwrap();
+    for (path, mut catalog) in catalogs(folder.0.path()) {
+        for line in catalog.namespaces.values_mut() {
+            (old.image, old.bytes) = (line.image, line.bytes);
+            *line = old;
+        }
+        std::fs::write(path, envelope::encode(&catalog)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_image_does_not_let_a_new_cluster_remove_the_sound_backups() {
+    let ((lost, new), folder) = (tokio::join!(start(1), start(1)), Folder::new());
+    let (client, archive) = (new.client(0), folder.0.path().display());
+    let [table, _] = create(&lost, ["cases", "other"]).await;
+    let first = tool(&lost, &format!("backup --to {archive}")).await.ok();
+    let sound = stored(&folder, "cases", "image-");
+    table.clone().upsert(&lost.client(0), [50], 1).await;
+    tool(&lost, &format!("backup --to {archive}")).await.ok();
+    for image in stored(&folder, "cases", "image-").iter().filter(|it| !sound.contains(it)) {
+        std::fs::write(image, "rubbish").unwrap();
+    }
+
+    tool(&new, &format!("restore --from {archive}")).await.failed("cases: NOT RESTORED");
+    Table::new("cases", 8).upsert(&client, [1], 2).await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    let verify = format!("verify --backup {archive} --at {}", time_of(&first));
+    tool(&new, &scheduled).await.failed("cases: NOT BACKED UP");
+    tool(&new, &verify).await.ok();
+    let ran = tool(&new, &format!("{scheduled} other")).await;
+    tool(&new, &verify).await.ok();
+    ran.failed("No backup is removed");
+}
+
+#[tokio::test]
+async fn only_the_original_cluster_deletes_or_replaces_what_an_earlier_build_backed_up() {
+    let ((original, new), folder) = (tokio::join!(start(1), start(1)), Folder::new());
+    let archive = folder.0.path().display();
+    let [mut deleted, mut replaced, _] = create(&original, ["deleted", "replaced", "kept"]).await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    tool(&original, &scheduled).await.ok();
+    remove_marks(&folder);
+    create(&new, ["deleted", "replaced"]).await;
+    for client in [original.client(0), new.client(0)] {
+        deleted.delete_namespace(&client).await;
+        replaced.delete_namespace(&client).await;
+        replaced.upsert(&client, [1], 2).await;
+    }
+
+    tool(&new, &format!("restore --from {archive} kept")).await.ok();
+    tool(&new, &format!("{scheduled} deleted replaced")).await.failed("2 namespaces failed");
+    let ran = tool(&original, &scheduled).await.ok();
+    assert!(ran.stdout.contains("holds 2 ") && ran.stdout.contains("Removed 2 "), "{ran:?}");
+}
+
+#[tokio::test]
+async fn a_namespace_is_backed_up_again_though_an_earlier_builds_image_is_lost() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let archive = folder.0.path().display();
+    cluster.indexer(0).terminate().await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    // Alone it is known by its files. Once those have gone too, another namespace must vouch for the cluster.
+    for (name, lost) in [("cases", "image-"), ("other", "")] {
+        create(&cluster, [name]).await;
+        tool(&cluster, &scheduled).await.ok();
+        remove_marks(&folder);
+        lose(&folder, "cases", lost);
+        tool(&cluster, &scheduled).await.ok();
+        tool(&cluster, &format!("verify --backup {archive}")).await.ok();
+    }
+}
+
+#[tokio::test]
+async fn a_restored_namespace_is_backed_up_though_the_image_that_it_came_from_is_lost() {
+    let ((lost, new), folder) = (tokio::join!(start(1), start(1)), Folder::new());
+    let archive = folder.0.path().display();
+    create(&lost, ["cases"]).await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    tool(&lost, &scheduled).await.ok();
+    tool(&new, &format!("restore --from {archive}")).await.ok();
+    lose(&folder, "cases", "");
+    tool(&new, &scheduled).await.ok();
+    tool(&new, &format!("verify --backup {archive}")).await.ok();
+}
