@@ -432,7 +432,6 @@ fn a_readers_revoked_entry_is_no_handover_though_no_node_saw_it_in_force() {
 }
 
 #[test]
-#[should_panic(expected = "known bug renamed_desk_shuts_out_new_tenants")]
 fn renaming_a_reader_closes_nothing_to_new_tenants() {
     let keys = Keys::new(None, None).unwrap();
     let reader = |name| Grant { allow_overlap: true, ..grant_to(name, Access::Read, "a.") };
@@ -441,6 +440,86 @@ fn renaming_a_reader_closes_nothing_to_new_tenants() {
     assert!(last_reaches(&keys, &[&renamed], "a.b.1"));
     let is_open =
         last_reaches(&keys, &[&renamed, &grant_to("new", Access::Write, "a.b.")], "a.b.1");
+    assert!(is_open);
+}
+
+fn sharer(name: &str, access: Access, prefix: &str, inherits: &[&str]) -> Grant {
+    let inherits = inherits.iter().map(ToString::to_string).collect();
+    grant_to(name, access, prefix).allowing_overlap(true).inheriting(inherits)
+}
+
+fn restart(keys: &Keys) {
+    keys.start_from(&keys.claims().into_iter().flatten().collect());
+}
+
+#[test]
+fn the_renaming_of_a_reader_outlasts_a_restart_and_a_tenant_that_came_with_it_is_noted() {
+    let (keys, desk) = (Keys::new(None, None).unwrap(), sharer("desk", Access::Read, "a.", &[]));
+    let support = sharer("support", Access::Read, "a.", &["desk"]);
+    let revoked = Grant { access: Access::None, ..desk.clone() };
+    assert!(last_reaches(&keys, &[&desk, &support], "a.b.1"));
+    restart(&keys);
+    let writer = |name, prefix| grant_to(name, Access::Write, prefix);
+    assert!(last_reaches(&keys, &[&revoked, &support, &writer("first", "a.b.")], "a.b.1"));
+    assert!(!last_reaches(&keys, &[&revoked, &support, &writer("second", "a.b.")], "a.b.1"));
+    restart(&keys);
+    assert!(last_reaches(&keys, &[&revoked, &support, &writer("third", "a.c.")], "a.c.1"));
+}
+
+#[test]
+fn renaming_a_reader_opens_nothing_of_a_tenant_that_has_left() {
+    let (desk, new) =
+        (sharer("desk", Access::Read, "a.b.", &[]), grant_to("new", Access::Write, "a.b."));
+    let support = sharer("support", Access::Read, "a.b.", &["desk", "old"]);
+    let (shared, reading) =
+        (sharer("old", Access::Write, "a.b.", &[]), sharer("old", Access::Read, "a.b.", &[]));
+    for (case, earlier_files) in [
+        &[&grant_to("old", Access::Write, "a.")][..],
+        &[&grant_to("old", Access::Read, "a.b.")],
+        &[&sharer("other", Access::Read, "a.b.", &[])],
+        &[&shared],
+        &[&shared, &reading],
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        for restarts in [false, true] {
+            let keys = Keys::new(None, None).unwrap();
+            for old in earlier_files {
+                assert!(last_reaches(&keys, &[&desk, old], "a.b.1"));
+            }
+            assert!(last_reaches(&keys, &[&desk], "a.b.1"));
+            if restarts {
+                restart(&keys);
+            }
+            assert!(last_reaches(&keys, &[&support], "a.b.1"));
+            assert!(!last_reaches(&keys, &[&support, &new], "a.b.1"), "{case} {restarts}");
+        }
+    }
+}
+
+#[test]
+fn a_renamed_reader_keeps_no_further_key_from_a_prefix_whose_tenant_is_there() {
+    let reader = |name| grant_to(name, Access::Read, "a.");
+    let text = grant_to("acme", Access::Write, "a.").entry_for("acme")
+        + &reader("desk").entry_for("desk")
+        + &reader("support").inheriting(vec!["desk".into()]).entry_for("support");
+    let text = revoked(&text, "desk");
+    assert!(reader("auditor").check_apart_from(&text).is_ok());
+    assert!(reader("auditor").check_apart_from(&revoked(&text, "acme")).is_err());
+}
+
+#[test]
+#[should_panic(expected = "known bug renamed_desk_shuts_out_new_tenants")]
+fn renaming_a_reader_while_no_node_runs_closes_nothing_to_new_tenants() {
+    let keys = Keys::new(None, None).unwrap();
+    let support = sharer("support", Access::Read, "a.", &["desk"]);
+    assert!(last_reaches(&keys, &[&sharer("desk", Access::Read, "a.", &[])], "a.b.1"));
+    let claims = keys.claims().into_iter().flatten().collect();
+    assert!(last_reaches(&keys, &[&support], "a.b.1"));
+    keys.start_from(&claims);
+    let is_open =
+        last_reaches(&keys, &[&support, &grant_to("new", Access::Write, "a.b.")], "a.b.1");
     assert!(is_open, "known bug renamed_desk_shuts_out_new_tenants");
 }
 
