@@ -26,4 +26,4 @@ And [a reader that is renamed while no node runs keeps new tenants out](renamed_
 ## Attempts to break it
 
 An independent tester found two more places that counted a reader's handover: for a longer prefix (wide_reader_takes_over_inner_prefix), and for
-its revoked entry (unseen_reader_opens_departed_prefix). Both were mended.
+its revoked entry (unseen_reader_opens_departed_prefix). Both were mended, the second [at another attempt](lone_revoked_reader_opens_prefix.md).

@@ -89,8 +89,7 @@ impl Prefixes {
     }
 
     /// Makes the tenant of `grant` a holder of `prefix`, and counts a handover if it inherits from the latest.
-    /// A revoked entry does not say whether it could write, but its tenant's other keys may show that it `only_reads`.
-    fn admit(&mut self, grant: &Grant, prefix: &str, only_reads: bool) {
+    fn admit(&mut self, grant: &Grant, prefix: &str) {
         let holders = self.0.entry(prefix.into()).or_default();
         let (handovers, is_new) = (most_handovers(holders), !holders.contains_key(&grant.tenant));
         holders.entry(grant.tenant).or_insert(Terms { handovers, ..Terms::default() }).note(grant);
@@ -101,8 +100,8 @@ impl Prefixes {
                 && (grant.is_or_inherits(tenant) || is_new && grant.overwrites())
         };
         // An heir that only reads is a guest. As the last holder, it would keep the prefix open to newcomers.
-        let takes_over =
-            if grant.is_valid() { holders[&grant.tenant].writes } else { is_new && !only_reads };
+        // A revoked entry does not say whether it could write.
+        let takes_over = grant.is_valid() && holders[&grant.tenant].writes;
         if takes_over && holders.iter().any(hands_over) {
             for (_, terms) in
                 holders.iter_mut().filter(|it| it.1.is_present || *it.0 == grant.tenant)
@@ -194,13 +193,8 @@ impl Prefixes {
         }
         given.retain(|(grant, prefix)| !self.would_inherit(grant, prefix));
         given.sort_by_key(|(grant, _)| (!grant.inherits.is_empty(), grant.is_valid()));
-        let having = |right: fn(&Grant) -> bool| {
-            let all = given.iter().filter(|(grant, _)| right(grant));
-            BTreeSet::from_iter(all.map(|(grant, prefix)| (grant.tenant, *prefix)))
-        };
-        let readers = &having(Grant::is_valid) - &having(Grant::may_write);
         for &(grant, prefix) in &given {
-            self.admit(grant, prefix, readers.contains(&(grant.tenant, prefix)));
+            self.admit(grant, prefix);
         }
         self.inherit_within(&given);
         for (grant, prefix) in given.iter().filter(|_| is_sound) {

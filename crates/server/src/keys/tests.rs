@@ -432,6 +432,29 @@ fn a_readers_revoked_entry_is_no_handover_though_no_node_saw_it_in_force() {
 }
 
 #[test]
+fn a_readers_revoked_entry_is_no_handover_though_its_next_key_comes_later() {
+    let keys = Keys::new(None, None).unwrap();
+    let reader = grant_to("reader", Access::Read, "a.").inheriting(vec!["old".into()]);
+    assert!(last_reaches(&keys, &[&grant_to("old", Access::Write, "a.")], "a.1"));
+    assert!(keys.load(&revoked(&reader.entry_for("first"), "first")).is_empty());
+    assert!(last_reaches(&keys, &[&reader], "a.1"));
+    assert!(!last_reaches(&keys, &[&reader, &grant_to("new", Access::Write, "a.")], "a.1"));
+}
+
+#[test]
+fn an_heir_that_no_node_saw_in_force_can_come_back_or_pass_the_prefix_on() {
+    let heir = |name, of: &str| grant_to(name, Access::Write, "a.").inheriting(vec![of.into()]);
+    let old = grant_to("old", Access::Write, "a.");
+    for next in [heir("second", "old"), heir("third", "second")] {
+        let keys = Keys::new(None, None).unwrap();
+        assert!(last_reaches(&keys, &[&old], "a.1"));
+        assert!(keys.load(&revoked(&heir("second", "old").entry_for("key"), "key")).is_empty());
+        assert!(last_reaches(&keys, &[&next], "a.1"));
+        assert!(!last_reaches(&keys, &[&old], "a.1"));
+    }
+}
+
+#[test]
 fn renaming_a_reader_closes_nothing_to_new_tenants() {
     let keys = Keys::new(None, None).unwrap();
     let reader = |name| Grant { allow_overlap: true, ..grant_to(name, Access::Read, "a.") };
