@@ -419,10 +419,9 @@ async fn stage(
 /// Whether `name` has a type in `old`, and another in `new`.
 fn changes_type(name: &str, old: &Schema, new: &Schema) -> bool {
     let type_in = |schema: &Schema| {
-        let vector = schema.vectors.iter().find(|it| it.name == name && !it.dropped);
-        let attribute =
-            schema.attributes.iter().find(|it| it.name == name && !it.dropped && !it.untyped);
-        (vector.map(|it| (it.dimensions, it.precision)), attribute.map(|it| (it.element, it.array)))
+        let vector = schema.vector_named(name).map(|(_, it)| (it.dimensions, it.precision));
+        let attribute = schema.attribute(name).filter(|(_, it)| !it.untyped);
+        (vector, attribute.map(|(_, it)| it.value_type()))
     };
     type_in(old) != (None, None) && type_in(old) != type_in(new)
 }

@@ -164,6 +164,11 @@ impl Grant {
         self.expires.is_some_and(|end| end.as_millisecond() <= wall_time_ms())
     }
 
+    /// Whether it is neither revoked nor expired.
+    pub(super) fn is_in_force(&self, wall_time_ms: impl FnOnce() -> i64) -> bool {
+        self.access != Access::None && !self.has_expired(wall_time_ms)
+    }
+
     pub(super) fn built_in(name: &str, access: Access) -> Arc<Self> {
         Arc::new(Self::new(name, access, Scope::Unstated).expect("its access settles its scope"))
     }

@@ -162,9 +162,7 @@ impl Keys {
 
     /// Whether that key is still known, and is neither revoked nor expired.
     pub(crate) fn is_in_force(&self, KeyId(word): KeyId, wall_time_ms: i64) -> bool {
-        let table = self.table.load();
-        let Some((_, grant)) = table.get(&word) else { return false };
-        grant.access != Access::None && !grant.has_expired(|| wall_time_ms)
+        self.table.load().get(&word).is_some_and(|(_, grant)| grant.is_in_force(|| wall_time_ms))
     }
 
     /// What the request's bearer key allows, if it is one of ours.

@@ -273,7 +273,7 @@ impl Prefixes {
 
 impl Grant {
     fn is_valid(&self) -> bool {
-        self.access != Access::None && !self.has_expired(|| Timestamp::now().as_millisecond())
+        self.is_in_force(|| Timestamp::now().as_millisecond())
     }
 
     fn may_write(&self) -> bool {
