@@ -88,12 +88,17 @@ pub struct Live {
     pub(crate) given_life: Option<LifeId>,
 }
 
-/// Fails if the key of `contents` is refused, and otherwise has their segments watched.
-async fn check_key(context: &Context, name: &Name, contents: &Contents) -> Result<(), Error> {
+/// Fails if the key of `contents` is refused, and otherwise has their segments watched, and the start of their `log`.
+async fn check_key(
+    context: &Context,
+    name: &Name,
+    (contents, log): (&Contents, Option<Position>),
+) -> Result<(), Error> {
     let encryption = &contents.schema.encryption;
     context.keys.check_readable(name, encryption).await?;
     let segments = contents.segments.iter().map(|info| freshet_storage::paths::segment(name, info));
-    context.keys.note_use(name, encryption, segments);
+    let entry = log.map(|position| Part::Log(position).key(name));
+    context.keys.note_use(name, encryption, segments.chain(entry));
     Ok(())
 }
 
@@ -221,16 +226,16 @@ impl Documents {
 }
 
 impl Live {
-    /// The documents in a head's segments.
+    /// The documents in a head's segments. Its `log` is only watched for a revocation.
     pub async fn open(
         context: &Context,
         name: &Name,
-        contents: &Contents,
+        (contents, log): (&Contents, Option<Position>),
         purpose: Purpose,
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at, given_life } = contents.clone();
         check_directories_fit(context, &segments)?;
-        check_key(context, name, contents).await?;
+        check_key(context, name, (contents, log)).await?;
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let opened = loader.open(&segments, purpose, move |opened, reader| {
             Snapshot::open(&Checkpoint::default(), schema.clone(), &opened, &mut lookups, reader)
@@ -243,12 +248,12 @@ impl Live {
         checkpoint: impl Future<Output = Checkpoint>,
         context: &Context,
         name: &Name,
-        contents: &Contents,
+        (contents, log): (&Contents, Option<Position>),
         purpose: Purpose,
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at, given_life } = contents.clone();
         check_directories_fit(context, &segments)?;
-        check_key(context, name, contents).await?;
+        check_key(context, name, (contents, log)).await?;
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let (opened, checkpoint) =
             futures::join!(loader.open(&segments, purpose, |opened, _| Ok(opened)), checkpoint,);
@@ -414,6 +419,7 @@ impl State {
         purpose: Purpose,
     ) -> Result<Option<Live>, Error> {
         let Some(contents) = &head.contents else { return Ok(None) };
+        let contents = (contents, Some(head.position));
         let Some(info) = &head.checkpoint else {
             return Live::open(context, name, contents, purpose).await.map(Some);
         };

@@ -451,11 +451,10 @@ async fn a_disabled_version_of_a_key_is_noticed_though_the_store_answers_with_a_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug failing_key_version_is_missed")]
 async fn a_namespace_can_be_deleted_while_a_version_of_its_key_fails() {
     let cluster = fail_under_a_version(Faults::default()).await;
     let reply = cluster.client(0).send("DELETE", "/v2/namespaces/secret", "").await;
-    assert!(reply.is_ok_and(|it| it.status == 200), "known bug failing_key_version_is_missed");
+    assert!(reply.is_ok_and(|it| it.status == 200));
 }
 
 #[tokio::test]

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, RngSeed};
 
 pub(crate) use self::deletions::STORE_CLOCK_TOLERANCE;
+pub use customer_keys::ReadFailure;
 pub use dice::Dice;
 pub use disk::CacheDisk;
 pub(crate) use evidence::PresumedDead;

@@ -24,7 +24,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::customer_keys::CustomerKeys;
+use super::customer_keys::{CustomerKeys, ReadFailure};
 use super::deletions::{STORE_CLOCK_TOLERANCE, check_deletion_is_kept};
 use super::log::is_rubbish;
 use super::steps::{Passage, check_generation};
@@ -468,6 +468,13 @@ impl Store for Connection {
     ) -> Result<Option<Object>, StoreError> {
         let get = async {
             self.world.storage.customer_keys.check_read(key)?;
+            match self.world.storage.customer_keys.failure_of(key) {
+                Some(ReadFailure::Unavailable(chance)) if self.world.dice.chance(chance) => {
+                    return Err(failed("503"));
+                }
+                Some(ReadFailure::Hang) => std::future::pending().await,
+                _ => {}
+            }
             self.world.storage.objects_for(self.address).get(key, range).await
         };
         let mut outcome = self.round_trip(self.send(Verb::Get, key, &[]), get).await;

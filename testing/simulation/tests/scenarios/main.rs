@@ -23,6 +23,7 @@ mod deadly_requests;
 mod deferrals;
 mod digests;
 mod erasure;
+mod failing_versions;
 mod fencing;
 mod followers;
 mod given_up;

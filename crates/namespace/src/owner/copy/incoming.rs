@@ -164,7 +164,8 @@ impl StagedCopy {
         let contents =
             Contents { segments, ..Contents::created(schema, created_at.unwrap_or(UNDATED)) };
         let hidden = ready(hidden.renamed(|object| Some(rename(object))));
-        let live = Live::open_from(hidden, context, name, &contents, Purpose::Write).await?;
+        let live =
+            Live::open_from(hidden, context, name, (&contents, None), Purpose::Write).await?;
         let size = size.unwrap_or(live.snapshot.size());
         if live.snapshot.size().rows != size.rows {
             return Err(damaged(&paths::prefix(source), "its copy has another number of rows"));

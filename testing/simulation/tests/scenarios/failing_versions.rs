@@ -1,0 +1,166 @@
+//! A version of a customer's key is disabled. The store does not say so, and still serves the key's canary.
+
+use freshet_simulation::world::ReadFailure;
+use serde_json::{Value, json};
+
+use super::resends::OTHER;
+use super::*;
+
+const MINUTE: Duration = ms(60_000);
+
+async fn send(client: &Client, method: &str, path: &str, body: Value) -> u16 {
+    let request = http::Request::builder().method(method);
+    super::keys::send(client, 0, request.uri(format!("/v2/namespaces/{OTHER}{path}")), body).await
+}
+
+async fn put(client: &Client, id: u64) -> u16 {
+    let key = json!({"mode": "customer-managed", "key_name": "k"});
+    send(client, "POST", "", json!({"upsert_rows": [{"id": id}], "encryption": key})).await
+}
+
+async fn query(client: &Client) -> u16 {
+    send(client, "POST", "/query", json!({"top_k": 1})).await
+}
+
+fn set_failing(client: &Client, part: &str, failure: Option<ReadFailure>) {
+    let keys = &client.fleet.world.storage.customer_keys;
+    keys.set_failing(&format!("namespaces/{OTHER}/{part}"), failure);
+}
+
+/// With a segment, and then an entry in the log.
+async fn fill(client: &Client) {
+    assert_eq!(put(client, 1).await, 200);
+    client.await_index(OTHER).await;
+    assert_eq!(put(client, 2).await, 200);
+}
+
+/// Within two minutes.
+async fn is_deleted(client: &Client) -> bool {
+    let (end, mut is_in_doubt) = (client.fleet.world.now() + 2 * MINUTE, false);
+    while client.fleet.world.now() < end {
+        let status = send(client, "DELETE", "", Value::Null).await;
+        if status == 200 || status == 404 && is_in_doubt {
+            return query(client).await == 404;
+        }
+        // One that has run out of time may have been applied.
+        is_in_doubt |= status == 503;
+        sleep(ms(1_000)).await;
+    }
+    false
+}
+
+#[test]
+fn rows_are_not_served_after_a_minute_whether_their_reads_fail_or_hang() {
+    for failure in [ReadFailure::Unavailable(1.0), ReadFailure::Hang] {
+        tell(
+            |plan| plan.nodes = 1,
+            async |client| {
+                fill(client).await;
+                set_failing(client, "", Some(failure));
+                for _ in 0..12 {
+                    let _ = futures::join!(
+                        tokio::time::timeout(ms(5_000), query(client)),
+                        sleep(ms(5_000))
+                    );
+                }
+                assert_ne!(query(client).await, 200, "{failure:?}");
+                set_failing(client, "", None);
+                sleep(MINUTE).await;
+                assert_eq!(query(client).await, 200, "{failure:?}");
+            },
+        );
+    }
+}
+
+#[test]
+fn the_namespace_can_be_deleted_and_its_name_used_again() {
+    for restarts in [false, true] {
+        tell(
+            |plan| plan.nodes = 1,
+            async |client| {
+                fill(client).await;
+                set_failing(client, "", Some(ReadFailure::Unavailable(1.0)));
+                if restarts {
+                    super::digests::shut_down_for(client, ms(0)).await;
+                }
+                query(client).await;
+                sleep(MINUTE).await;
+                assert!(is_deleted(client).await, "{restarts}");
+                sleep(6 * MINUTE).await;
+                assert_eq!(put(client, 3).await, 200, "{restarts}");
+                for _ in 0..60 {
+                    assert_eq!(query(client).await, 200, "{restarts}");
+                    sleep(ms(1_000)).await;
+                }
+            },
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug failing_key_version_is_missed")]
+fn the_namespace_can_be_deleted_while_its_reads_hang() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            fill(client).await;
+            set_failing(client, "", Some(ReadFailure::Hang));
+            sleep(MINUTE).await;
+            assert!(is_deleted(client).await, "known bug failing_key_version_is_missed");
+        },
+    );
+}
+
+#[test]
+fn a_node_that_has_just_started_deletes_it_though_only_its_log_fails() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            fill(client).await;
+            set_failing(client, "log/", Some(ReadFailure::Unavailable(1.0)));
+            super::digests::shut_down_for(client, ms(0)).await;
+            assert!(is_deleted(client).await);
+        },
+    );
+}
+
+#[test]
+fn heavy_throttling_of_its_segments_gets_no_request_a_424() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            fill(client).await;
+            client.await_index(OTHER).await;
+            set_failing(client, "segments/", Some(ReadFailure::Unavailable(0.7)));
+            for _ in 0..600 {
+                assert_ne!(query(client).await, 424);
+                sleep(ms(1_000)).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn a_namespace_that_is_asked_for_all_through_a_long_revocation_comes_back() {
+    for is_plain in [true, false] {
+        let set_revoked = |client: &Client, is_revoked: bool| match is_plain {
+            true => client.fleet.world.storage.set_revoked("k", is_revoked),
+            false => set_failing(client, "", is_revoked.then_some(ReadFailure::Unavailable(1.0))),
+        };
+        tell(
+            |plan| (plan.nodes, plan.settings.purge_within) = (1, 4 * MINUTE),
+            async |client| {
+                fill(client).await;
+                set_revoked(client, true);
+                for _ in 0..60 {
+                    query(client).await;
+                    sleep(ms(10_000)).await;
+                }
+                assert_eq!(query(client).await, 424, "{is_plain}");
+                set_revoked(client, false);
+                sleep(MINUTE).await;
+                assert_eq!(query(client).await, 200, "{is_plain}");
+            },
+        );
+    }
+}
