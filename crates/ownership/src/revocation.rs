@@ -130,9 +130,8 @@ fn wipe(registry: &Registry, name: &Name, key: &Arc<CustomerKey>) {
     let is_another = |replica: &Replica| {
         replica.read(|it| it.documents.snapshot().is_some()) == Ok(true) && !is_under_key(replica)
     };
-    if let Some(owned) = owned.as_ref().filter(|it| is_under_key(it.owner.replica())) {
-        tracing::warn!(namespace = %name, "a namespace's encryption key has been revoked");
-        metrics::counter!("freshet_revoked_namespaces_total").increment(1);
+    let revoked = owned.clone().filter(|it| is_under_key(it.owner.replica()));
+    if let Some(owned) = &revoked {
         owned.owner.tenure().end(Ending::Untidy);
     }
     if follower.as_ref().is_some_and(|it| !is_another(it.replica())) {
@@ -142,6 +141,11 @@ fn wipe(registry: &Registry, name: &Name, key: &Arc<CustomerKey>) {
         && !follower.is_some_and(|it| is_another(it.replica()))
     {
         wipe_caches(&registry.context, name);
+    }
+    // Last, so that whoever sees this can count on no more rows being served.
+    if revoked.is_some() {
+        tracing::warn!(namespace = %name, "a namespace's encryption key has been revoked");
+        metrics::counter!("freshet_revoked_namespaces_total").increment(1);
     }
 }
 
