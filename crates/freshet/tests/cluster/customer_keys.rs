@@ -453,7 +453,9 @@ async fn a_disabled_version_of_a_key_is_noticed_though_the_store_answers_with_a_
 #[tokio::test]
 async fn a_namespace_can_be_deleted_while_a_version_of_its_key_fails() {
     let cluster = fail_under_a_version(Faults::default()).await;
-    let reply = cluster.client(0).send("DELETE", "/v2/namespaces/secret", "").await;
+    let client = cluster.client(0);
+    until_true("it is shut", async || status_of_query(&client, "secret").await == 424).await;
+    let reply = client.send("DELETE", "/v2/namespaces/secret", "").await;
     assert!(reply.is_ok_and(|it| it.status == 200));
 }
 
