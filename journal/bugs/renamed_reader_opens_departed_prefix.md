@@ -21,9 +21,9 @@ Only a tenant that may write there takes a prefix over. A reader with `inherits`
 ## Cost
 
 The old name of a renamed reader can be given a key again. A handover that an earlier build has saved under `prefixes/` stays.
-And [a renamed reader can keep new tenants out](renamed_desk_shuts_out_new_tenants.md).
+And [a reader that is renamed while no node runs keeps new tenants out](renamed_desk_shuts_out_new_tenants.md).
 
 ## Attempts to break it
 
 An independent tester found two more places that counted a reader's handover: for a longer prefix (wide_reader_takes_over_inner_prefix), and for
-its revoked entry (unseen_reader_opens_departed_prefix). Both were mended.
+its revoked entry (unseen_reader_opens_departed_prefix). Both were mended, the second [at another attempt](lone_revoked_reader_opens_prefix.md).
