@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** broken promise
 - **Found by:** an independent tester of the fixes
-- **Test:** None. The tester's script passed once on real processes
+- **Test:** `no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore` in `testing/simulation/tests/scenarios/backup_stores.rs`
 
 ## How it showed
 
@@ -23,4 +23,6 @@ Sweeps visit such a namespace twice, and until then its purge waits 40 s.
 
 ## What failed
 
-A staged test got a 404 for the purge's status, with the fix and without it, and was taken out. That was not traced, so it may be a further bug.
+A first test got a 404 for the purge's status, with the fix and without it. The test was wrong: a name that has never held a namespace answers 404 once its purge is done, and `erase` expects that.
+The 404 came 45 to 46 s after the request with no restart, and 50 to 53 s after it with one.
+That test also had three nodes, and could not fail, since the claim after a handover leaves a marker anyway. The present one has one node. Without the fix, it gets the 404 before the PUT lands.

@@ -622,6 +622,49 @@ fn a_purge_outlasts_an_upload_that_a_restore_has_sent_again() {
     );
 }
 
+#[test]
+fn no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore() {
+    tell(
+        // A lone node releases the name. A handover would leave a marker in any case.
+        |plan| plan.nodes = 1,
+        async |client| {
+            create(client).await;
+            let (fleet, sent) = (&client.fleet, std::sync::OnceLock::new());
+            let storage = &fleet.world.storage;
+            let restore = restore_with_a_pause(client, async |segment| {
+                sleep(ms(1_000)).await;
+                sent.set((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
+                storage.overwrite(segment, None);
+                sleep(HOUR).await;
+            });
+            assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
+            client.insist(client.unique(), "restored", &Operation::Purge).await;
+            let lands_at = fleet.world.now() + ms(25_000);
+            sleep(ms(3_000)).await;
+            fleet.stop(0).await;
+            fleet.start(0);
+            fleet.settle().await;
+
+            let status =
+                async || client.try_to_manage("GET", path("restored", "purge"), Value::Null).await;
+            assert!(fleet.world.now() + ms(15_000) < lands_at, "the restart left no time to look");
+            while fleet.world.now() < lands_at {
+                let (code, reply) = status().await;
+                assert_eq!((code, &reply["is_purging"]), (200, &json!(true)), "{reply}");
+                sleep(ms(1_000)).await;
+            }
+            let (segment, body) = sent.into_inner().unwrap();
+            storage.overwrite(&segment, Some(body));
+            // The name has never held a namespace, so a 404 says that its purge is done.
+            while status().await.0 != 404 {
+                assert!(fleet.world.now() < lands_at + 2 * MINUTE, "the purge does not end");
+                sleep(ms(1_000)).await;
+            }
+            assert!(storage.read(&segment).is_none());
+        },
+    );
+}
+
 async fn check_that_the_purge_waits(client: &Client) {
     for _ in 0..20 {
         assert_eq!(super::erasure::purge_status(client, "restored").await["is_purging"], true);
