@@ -16,6 +16,7 @@ Only the next catalog shows [a gap](at_skips_deleted_catalog.md), and a damaged 
 ## Fix
 
 `--at` refuses, and names the damaged catalog and the time of the backup before it.
+With that refusal taken out, the test fails: the restore succeeds, from the older backup.
 
 ## Cost
 
