@@ -3,8 +3,8 @@
 - **Status:** partly fixed
 - **Harm:** security
 - **Found by:** an independent reader of the documents
-- **Test:** `no_restart_lets_an_erasure_be_certified_once_old_versions_have_been_seen`, `no_erasure_is_certified_beside_versions_that_no_purge_has_met` and `azure_keeps_versions_once_it_says_that_a_deletion_was_not_permanent` in `crates/freshet/tests/cluster/other_stores.rs`
-- **Left:** A purge cannot see a stopped node's disk, or Google's soft delete. On Google it also misses versioning that was on only between one start of the nodes and the next. Elsewhere it misses versioning under which files were only deleted, which has no test. `erase` cannot name plain copies outside its prefix. `no_erasure_is_certified_beside_versions_that_google_has_not_named` is expected to fail.
+- **Test:** `no_restart_lets_an_erasure_be_certified_once_old_versions_have_been_seen`, `no_erasure_is_certified_beside_versions_that_no_purge_has_met`, `no_erasure_is_certified_beside_versions_that_were_kept_while_nobody_wrote` and `azure_keeps_versions_once_it_says_that_a_deletion_was_not_permanent` in `crates/freshet/tests/cluster/other_stores.rs`
+- **Left:** A purge cannot see a stopped node's disk, or Google's soft delete. On Google it also misses versioning that was on only between one start of the nodes and the next. Elsewhere it can miss versioning under which no node ran for two seconds. `erase` cannot name plain copies outside its prefix. `no_erasure_is_certified_beside_versions_that_google_has_not_named` is expected to fail.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Only the running process remembered that the bucket had kept versions.
 
 ## Fix
 
-A node that meets them leaves the empty object `kept-versions`, before its next write or at a purge. No purge is done until the operator has deleted that.
+A node that meets them leaves the empty object `kept-versions`, at once, and in any case before its next write. No purge is done until the operator has deleted that.
 
 Azure's soft delete counts too, since the reply to a deletion tells of it. That was tested against a forged reply, and not against Azure.
 
@@ -25,9 +25,11 @@ Google's replies show neither. Its versioning would take a read after each swap 
 ## What it costs
 
 One more GET for a request to purge, for the status of one that is done, and for a listing with `include=deleted`.
-Where replies name versions, up to three writes of each process wait for one more GET. On Azure with soft delete, no purge or erasure is certified any more.
+Where replies name versions, up to three writes of each process wait for one more GET, and each node makes one in the background. If that fails, it is repeated, in the end once a minute.
+A node that has run on a bucket with versioning leaves the note even if nothing was ever written. On Azure with soft delete, no purge or erasure is certified any more.
 
 ## An attempt to break it
 
 An independent tester had versioning on only while a node collected a deleted namespace's files, and then restarted it. `erase` certified the name (collection_under_versioning_is_not_noted).
-A node learns of versions from the replies to its PUTs, and leaves the note only before a write or at a purge. No fix has been tried.
+A node learnt of versions from the replies to its pulse, but left the note only before a write or at a purge. Now a task of each node leaves it as soon as a reply has shown them.
+Asking before each deletion instead would have missed the uploads of a restore, and Azure's soft delete, which shows only afterwards.

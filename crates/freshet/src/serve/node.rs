@@ -12,6 +12,7 @@ use freshet_host::vital;
 use freshet_namespace::Settings;
 use freshet_server::net::{NetworkThreads, Peers, Server};
 use freshet_server::{Limits, Node, NodeSettings, Parts};
+use freshet_storage::retention::kept_versions;
 
 use super::audit::AuditArguments;
 use super::budget::{Budget, check_size, default_cache_bytes};
@@ -181,9 +182,11 @@ impl NodeArguments {
             claims = Some(read.context("cannot read the tenants' prefixes")?);
         }
         let settings = NodeSettings { cluster, namespaces: self.settings(&budget), keys, limits };
+        let versions = kept_versions::note_once_seen(host.clone(), bucket.clone());
         let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport };
         let node = Node::start(parts, settings).await?;
         node.keep_records(records);
+        host.detach(vital::finite_task("old versions", versions));
         if let Some(claims) = claims {
             host.detach(vital::task("prefixes", claims.keep_up(host.clone())));
         }

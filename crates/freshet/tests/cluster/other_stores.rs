@@ -186,6 +186,27 @@ async fn no_erasure_is_certified_beside_versions_that_no_purge_has_met() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_erasure_is_certified_beside_versions_that_were_kept_while_nobody_wrote() {
+    let server = Server::start().await;
+    let bucket = server.at("s3://freshet/once");
+    let cluster = Cluster::start_on(Some(bucket.clone()), 1, &["--grace=500"]).await;
+    let (client, mut table, store) = (cluster.client(0), Table::new("cases", 4), store(&bucket));
+    table.upsert(&client, 0..10, 1).await;
+    table.until_indexed(&client).await;
+    table.delete_namespace(&client).await;
+
+    server.set_faults(Faults { quirks: vec![Quirk::ClaimsVersions], ..Faults::default() });
+    let is_noted = async || store.get("kept-versions", None).await.unwrap().is_some();
+    until_true("the node has noted the old versions", is_noted).await;
+    cluster.node(0).terminate().await;
+    server.set_faults(Faults::default());
+    cluster.node(0).start().await.unwrap();
+    let ran = crate::tool::tool(&cluster, "erase --prefix cases").await;
+    assert!(!ran.stdout.contains("erased cases"));
+    ran.failed("old versions");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known bug purge_is_blind")]
 async fn no_erasure_is_certified_beside_versions_that_google_has_not_named() {
     let server = Server::start().await;

@@ -4,9 +4,11 @@
 //! note, which only the operator deletes.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, OldVersions};
+use freshet_host::{Backoff, Host};
 use freshet_model::Error;
 use tokio::sync::OnceCell;
 
@@ -15,6 +17,10 @@ use crate::paths::KEPT_VERSIONS;
 
 /// Some stores name versions and have none, so only so many writes wait for the reading of one.
 const MAX_READS: u64 = 3;
+
+/// Between looks at what the replies have shown, which cost no request.
+const LOOK_PERIOD: Duration = Duration::from_millis(250);
+const RETRIES: Backoff = Backoff::new(LOOK_PERIOD, Duration::from_secs(60));
 
 /// Leaves the note before a process writes, since versioning and the process may both end before the next purge.
 #[derive(Default)]
@@ -36,6 +42,22 @@ impl VersionWatch {
             Box::pin(self.noted.get_or_try_init(|| may_remain(bucket))).await?;
         }
         Ok(())
+    }
+}
+
+/// Leaves the note even if no client writes, since collections and restores leave old versions too. The replies
+/// to the process's pulse show them. Returns once the note is there, or the store has said that it has no versions.
+pub async fn note_once_seen(host: Host, bucket: Bucket) {
+    while bucket.old_versions() == OldVersions::Unseen {
+        host.sleep(LOOK_PERIOD).await;
+    }
+    let mut retries = RETRIES;
+    while !matches!(bucket.keeps_versions().await, Ok(false)) {
+        // A read that failed gives true as well, and is no ground for a lasting note.
+        if bucket.old_versions() == OldVersions::Kept && may_remain(&bucket).await.is_ok() {
+            return;
+        }
+        host.sleep(retries.next_pause()).await;
     }
 }
 
