@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** broken promise
 - **Found by:** an independent tester of the fixes
-- **Test:** `no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore` in `testing/simulation/tests/scenarios/backup_stores.rs`
+- **Test:** `no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore` in `testing/simulation/tests/scenarios/backup_purges.rs`
 
 ## How it showed
 

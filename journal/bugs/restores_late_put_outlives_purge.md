@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** broken promise
 - **Found by:** an independent tester of the fixes
-- **Test:** `a_purge_outlasts_the_late_upload_of_a_restore_that_was_run_again` in `testing/simulation/tests/scenarios/backup_stores.rs`
+- **Test:** `a_purge_outlasts_the_late_upload_of_a_restore_that_was_run_again` in `testing/simulation/tests/scenarios/backup_purges.rs`
 
 ## How it showed
 

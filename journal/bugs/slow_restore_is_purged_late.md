@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** broken promise
 - **Found by:** an independent tester of backups, by reading
-- **Test:** `rows_that_a_slow_restore_brings_back_hidden_are_purged_by_their_deadline` in `testing/simulation/tests/scenarios/backup_stores.rs`
+- **Test:** `rows_that_a_slow_restore_brings_back_hidden_are_purged_by_their_deadline` in `testing/simulation/tests/scenarios/backup_purges.rs`
 
 ## How it showed
 

@@ -1,0 +1,185 @@
+//! Purges of what a backup holds, or of what a restore has uploaded or may yet upload.
+
+use freshet_backup::{Options, Restored, Selection, Transfers};
+use freshet_bucket::StoreError;
+use futures::FutureExt;
+use serde_json::{Value, json};
+
+use super::backup_stores::{Operator, restore_with_a_pause};
+use super::undo::{HOUR, MINUTE, path};
+use super::*;
+
+#[test]
+fn rows_that_a_slow_restore_brings_back_hidden_are_purged_by_their_deadline() {
+    tell(
+        |plan| plan.settings.purge_within = 24 * HOUR,
+        async |client| {
+            client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+            client.await_index(NAME).await;
+            client.manage("PATCH", path(NAME, "purge"), json!({"within_seconds": 3600})).await;
+            client.perform(NAME, remove(7)).await;
+            let segment = restore_with_a_pause(client, async |_| sleep(45 * MINUTE).await).await;
+            assert!(client.fleet.world.storage.read(&segment).is_some());
+            sleep(HOUR + MINUTE).await;
+            assert!(client.fleet.world.storage.read(&segment).is_none());
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug carried_backup_keeps_deleted_rows")]
+fn a_purged_row_leaves_the_backups_though_its_namespace_is_left_out() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let operator = Operator::new(client);
+            operator.back_up().await;
+            client.perform("other", upsert(client, [1], 0)).await;
+            succeed(client, 0, remove(7)).await;
+            succeed(client, 0, Operation::Purge).await;
+            super::erasure::await_purge(client, NAME).await;
+            let selection = Selection { prefix: Some("other".into()), ..Selection::default() };
+            let options = &Options { selection, keep: Some(Duration::ZERO), ..Options::default() };
+            let transfers = &Transfers::new(operator.host.clone(), 4 << 20);
+            let taken =
+                freshet_backup::take(&operator.cluster, &operator.archive, transfers, options)
+                    .await;
+            operator
+                .restore(client, &[taken.unwrap().catalog.namespaces.pop_last().unwrap()])
+                .await;
+            let rows = client.insist(0, "restored", &READ).await.0;
+            assert!(
+                rows == client.perform(NAME, READ).await,
+                "known bug carried_backup_keeps_deleted_rows"
+            );
+        },
+    );
+}
+
+#[test]
+fn a_purge_outlasts_the_late_upload_of_a_killed_restore() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let (storage, sent) = (&client.fleet.world.storage, std::sync::OnceLock::new());
+            let restore = restore_with_a_pause(client, async |segment| {
+                sleep(ms(1_000)).await;
+                sent.set((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
+                storage.overwrite(segment, None);
+                sleep(HOUR).await;
+            });
+            assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
+            let (segment, body) = sent.into_inner().unwrap();
+            client.attempt(0, "restored", &Operation::Purge, None, CALM_PATIENCE).await;
+            sleep(ms(20_000)).await;
+            storage.overwrite(&segment, Some(body));
+            assert_eq!(super::erasure::purge_status(client, "restored").await["is_purging"], true);
+            sleep(ms(30_000)).await;
+            assert!(storage.read(&segment).is_none());
+        },
+    );
+}
+
+#[test]
+fn a_purge_outlasts_the_late_upload_of_a_restore_that_was_run_again() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let (storage, sent) = (&client.fleet.world.storage, std::sync::OnceLock::new());
+            let restore = restore_with_a_pause(client, async |segment| {
+                sleep(ms(1_000)).await;
+                sent.set((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
+                storage.overwrite(segment, None);
+                sleep(HOUR).await;
+            });
+            assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
+            restore_with_a_pause(client, async |_| {}).await;
+            for operation in [Operation::Delete, Operation::Purge] {
+                client.attempt(0, "restored", &operation, None, CALM_PATIENCE).await;
+            }
+            sleep(ms(20_000)).await;
+            let (segment, body) = sent.into_inner().unwrap();
+            storage.overwrite(&segment, Some(body));
+            assert_eq!(super::erasure::purge_status(client, "restored").await["is_purging"], true);
+            sleep(ms(40_000)).await;
+            assert!(storage.read(&segment).is_none());
+        },
+    );
+}
+
+#[test]
+fn a_purge_outlasts_an_upload_that_a_restore_has_sent_again() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let mut operator = Operator::new(client);
+            let (lines, lost) = (operator.back_up().await, std::sync::OnceLock::new());
+            let lose_one = move |verb, key: &str, _| {
+                let fails = verb == Verb::Put && key.contains("/segments/") && lost.set(()).is_ok();
+                async move { if fails { Err(StoreError::Failed("no reply".into())) } else { Ok(()) } }
+                    .boxed()
+            };
+            operator.cluster = operator.front(&operator.cluster, Box::new(lose_one));
+            assert_eq!(operator.restore(client, &lines).await, Restored::Now);
+            for operation in [Operation::Delete, Operation::Purge] {
+                client.attempt(0, "restored", &operation, None, CALM_PATIENCE).await;
+            }
+            check_that_the_purge_waits(client).await;
+        },
+    );
+}
+
+#[test]
+fn no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore() {
+    tell(
+        // A lone node releases the name. A handover would leave a marker in any case.
+        |plan| plan.nodes = 1,
+        async |client| {
+            create(client).await;
+            let (fleet, sent) = (&client.fleet, std::sync::OnceLock::new());
+            let storage = &fleet.world.storage;
+            let restore = restore_with_a_pause(client, async |segment| {
+                sleep(ms(1_000)).await;
+                sent.set((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
+                storage.overwrite(segment, None);
+                sleep(HOUR).await;
+            });
+            assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
+            client.insist(client.unique(), "restored", &Operation::Purge).await;
+            let lands_at = fleet.world.now() + ms(25_000);
+            sleep(ms(3_000)).await;
+            fleet.stop(0).await;
+            fleet.start(0);
+            fleet.settle().await;
+
+            let status =
+                async || client.try_to_manage("GET", path("restored", "purge"), Value::Null).await;
+            assert!(fleet.world.now() + ms(15_000) < lands_at, "the restart left no time to look");
+            while fleet.world.now() < lands_at {
+                let (code, reply) = status().await;
+                assert_eq!((code, &reply["is_purging"]), (200, &json!(true)), "{reply}");
+                sleep(ms(1_000)).await;
+            }
+            let (segment, body) = sent.into_inner().unwrap();
+            storage.overwrite(&segment, Some(body));
+            // The name has never held a namespace, so a 404 says that its purge is done.
+            while status().await.0 != 404 {
+                assert!(fleet.world.now() < lands_at + 2 * MINUTE, "the purge does not end");
+                sleep(ms(1_000)).await;
+            }
+            assert!(storage.read(&segment).is_none());
+        },
+    );
+}
+
+async fn check_that_the_purge_waits(client: &Client) {
+    for _ in 0..20 {
+        assert_eq!(super::erasure::purge_status(client, "restored").await["is_purging"], true);
+        sleep(ms(1_000)).await;
+    }
+    super::erasure::await_purge(client, "restored").await;
+}
