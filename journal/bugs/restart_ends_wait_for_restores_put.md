@@ -23,6 +23,5 @@ Sweeps visit such a namespace twice, and until then its purge waits 40 s.
 
 ## What failed
 
-A first test got a 404 for the purge's status, with the fix and without it. The test was wrong: a name that has never held a namespace answers 404 once its purge is done, and `erase` expects that.
-The 404 came 45 to 46 s after the request with no restart, and 50 to 53 s after it with one.
-That test also had three nodes, and could not fail, since the claim after a handover leaves a marker anyway. The present one has one node. Without the fix, it gets the 404 before the PUT lands.
+A first test got a 404 for the purge's status, with the fix and without it. That was [a further bug](purge_status_ends_in_404.md), which takes no restart.
+That test also had three nodes, and could not fail, since the claim after a handover leaves a marker anyway. The present one has one node. Without the fix, the purge ends before the PUT lands.

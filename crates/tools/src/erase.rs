@@ -158,6 +158,7 @@ async fn finish(remote: Remote, was_absent: bool, name: Name, wait: Duration) ->
     let (path, began, mut polls) = (format!("/v1/namespaces/{name}/purge"), Instant::now(), POLLS);
     loop {
         let reply = remote.get(&path).await?;
+        // An earlier build's restore has not marked the name, so its purge leaves no date.
         if was_absent && is_absence(&reply) {
             println!("purged {name}, which a restore had left unfinished");
             return Ok(());

@@ -40,7 +40,7 @@ pub(super) fn claimed_and_released(found: &Head, name: &Name, token: u64) -> Hea
 pub(super) fn reserve(head: &mut Head, now: i64) {
     let epoch = head.restore_points.reserved_epoch().unwrap_or(head.epoch);
     end_reservation(head);
-    head.erasure = None;
+    head.note_staging();
     let schema = Arc::new(Schema::new(ScalarType::Uint, Vec::new(), Vec::new()));
     let contents = Contents::created(schema, 0);
     let (log, properties, purging, old_entries) = Default::default();

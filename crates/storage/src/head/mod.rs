@@ -167,7 +167,7 @@ pub struct Head {
     /// The latest copy into it that ran in the background.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub filled_by: Option<FinishedCopy>,
-    /// Whether a copy has begun to store objects under the name before it ever was a namespace.
+    /// Whether a copy or a restore has begun to store objects under the name before it ever was a namespace.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_staged: bool,
     /// The image in a backup that its contents were restored from.
@@ -471,13 +471,13 @@ impl Head {
         self.contents.as_ref().map(|it| it.updated_at).or(self.deleted_at).unwrap_or(0)
     }
 
-    /// Whether it has been a namespace or has had the rows of an unfinished copy, and is no namespace now.
+    /// Whether it has been a namespace or has had the rows of an unfinished copy or restore, and is no namespace now.
     pub fn is_deleted(&self) -> bool {
         self.contents.is_none() && (self.generation != Generation::default() || self.was_staged)
     }
 
-    /// Makes an unused name one that has to be purged, since a copy is about to store rows under it. Says whether
-    /// that changed anything.
+    /// Makes an unused name one that has to be purged, since a copy or a restore is about to store rows under it.
+    /// Says whether that changed anything.
     pub fn note_staging(&mut self) -> bool {
         if self.contents.is_some() {
             return false;

@@ -179,7 +179,8 @@ async fn was_deleted(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
     match SavedHead::read(&bucket.sparing(), name).await {
         Err(Error::Damaged(_) | Error::Unsupported(_)) => Ok(true),
         saved => Ok(saved?.is_some_and(|SavedHead { head, .. }| {
-            head.is_deleted() || head.restore_points.all().iter().any(|it| it.reserves.is_some())
+            // An earlier build's restore has not marked the name.
+            head.is_deleted() || head.has_remains()
         })),
     }
 }

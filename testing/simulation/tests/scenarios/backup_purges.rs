@@ -176,6 +176,49 @@ fn no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore() {
     );
 }
 
+/// Kills a restore into a new name after its first upload, and asks for a purge. Gives that upload's key.
+async fn purge_a_killed_restore(client: &Client) -> String {
+    create(client).await;
+    let sent = std::sync::OnceLock::new();
+    let restore = restore_with_a_pause(client, async |segment| {
+        sent.set(segment.to_owned()).unwrap();
+        sleep(HOUR).await;
+    });
+    assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
+    client.insist(client.unique(), "restored", &Operation::Purge).await;
+    sent.into_inner().unwrap()
+}
+
+#[test]
+fn the_purge_of_a_killed_restore_ends_with_a_date() {
+    tell(
+        |_| {},
+        async |client| {
+            let segment = purge_a_killed_restore(client).await;
+            assert!(super::erasure::await_purge(client, "restored").await["purged_at"].is_string());
+            assert!(client.fleet.world.storage.read(&segment).is_none());
+        },
+    );
+}
+
+#[test]
+fn the_name_of_a_killed_restore_is_listed_for_erasing_during_its_purge_and_after() {
+    tell(
+        |_| {},
+        async |client| {
+            let list = async || {
+                let path = "/v1/namespaces?prefix=restored&include=deleted".into();
+                client.manage("GET", path, Value::Null).await["namespaces"][0].take()
+            };
+            purge_a_killed_restore(client).await;
+            let entry = list().await;
+            assert_eq!((&entry["id"], &entry["purged_at"]), (&json!("restored"), &Value::Null));
+            sleep(2 * MINUTE).await;
+            assert!(list().await["purged_at"].is_string());
+        },
+    );
+}
+
 async fn check_that_the_purge_waits(client: &Client) {
     for _ in 0..20 {
         assert_eq!(super::erasure::purge_status(client, "restored").await["is_purging"], true);
