@@ -166,11 +166,8 @@ fn no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore() {
             }
             let (segment, body) = sent.into_inner().unwrap();
             storage.overwrite(&segment, Some(body));
-            // The name has never held a namespace, so a 404 says that its purge is done.
-            while status().await.0 != 404 {
-                assert!(fleet.world.now() < lands_at + 2 * MINUTE, "the purge does not end");
-                sleep(ms(1_000)).await;
-            }
+            assert!(super::erasure::await_purge(client, "restored").await["purged_at"].is_string());
+            assert!(fleet.world.now() < lands_at + 2 * MINUTE, "the purge took too long");
             assert!(storage.read(&segment).is_none());
         },
     );
