@@ -204,6 +204,8 @@ impl Restorer<'_> {
             // The swap itself may have outlasted the reminder.
             self.remind(name, epoch, wait_ms, due).await?;
             if may_have_leftovers(&head, epoch, &restored.contents) {
+                // A run that has joined ours may have been killed before it left its own marker.
+                put_marker(host, bucket, name, epoch).await?;
                 delete_leftovers(bucket, name, epoch, &head).await?;
             }
         }

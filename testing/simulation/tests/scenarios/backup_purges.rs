@@ -2,8 +2,10 @@
 
 use freshet_backup::{Options, Restored, Selection, Transfers};
 use freshet_bucket::StoreError;
+use freshet_storage::paths::MARKERS;
 use futures::FutureExt;
 use serde_json::{Value, json};
+use tokio::sync::watch;
 
 use super::backup_stores::{Operator, restore_with_a_pause};
 use super::undo::{HOUR, MINUTE, path};
@@ -169,6 +171,46 @@ fn no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore() {
             assert!(super::erasure::await_purge(client, "restored").await["purged_at"].is_string());
             assert!(fleet.world.now() < lands_at + 2 * MINUTE, "the purge took too long");
             assert!(storage.read(&segment).is_none());
+        },
+    );
+}
+
+#[test]
+fn a_purge_outlasts_the_late_upload_of_a_restore_that_had_joined_another() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let (mut first, mut rival) = (Operator::new(client), Operator::new(client));
+            let lines = first.back_up().await;
+            rival.archive.bucket = first.archive.bucket.clone();
+            // Each run stops at a key until the other has come so far. The first must upload without
+            // delay, or it would leave a marker for its own sake.
+            let [reserved, uploading] = [(); 2].map(|()| watch::Sender::new(false));
+            let stop_at = |part, reached: &watch::Sender<_>, goes_on: watch::Receiver<_>| {
+                let reached = reached.clone();
+                Box::new(move |verb, key: &str, _| {
+                    let stops = verb == Verb::Put && key.contains::<&str>(part);
+                    reached.send_modify(|it| *it |= stops);
+                    let mut goes_on = goes_on.clone();
+                    async move { drop(goes_on.wait_for(|it| *it || !stops).await) }.map(Ok).boxed()
+                })
+            };
+            let (_sender, never) = watch::channel(false);
+            first.cluster =
+                first.front(&first.cluster, stop_at(MARKERS, &reserved, uploading.subscribe()));
+            rival.cluster = rival.front(&rival.cluster, stop_at("/segments/", &uploading, never));
+            let kill_rival = async {
+                reserved.subscribe().wait_for(|it| *it).await.unwrap();
+                let restore = tokio::time::timeout(ms(3_000), rival.restore(client, &lines));
+                assert!(restore.await.is_err() && *uploading.borrow());
+            };
+            let (restored, ()) = futures::join!(first.restore(client, &lines), kill_rival);
+            assert_eq!(restored, Restored::Now);
+            for operation in [Operation::Delete, Operation::Purge] {
+                client.attempt(0, "restored", &operation, None, CALM_PATIENCE).await;
+            }
+            check_that_the_purge_waits(client).await;
         },
     );
 }
