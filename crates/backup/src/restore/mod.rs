@@ -261,7 +261,8 @@ impl Restorer<'_> {
         let now = self.bucket.time_of_day();
         if *due <= now.saturating_add(wait_ms / 2) {
             *due = now.saturating_add(wait_ms);
-            put_reminder(&self.archive.host, self.bucket, name, epoch, *due).await?;
+            let id = epoch.object_id(self.archive.host.token());
+            put_reminder(self.bucket, name, id, *due).await?;
         }
         Ok(())
     }

@@ -13,20 +13,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use freshet_bucket::{Listed, may_be_hidden, parse_upload_note};
 use freshet_cluster::{Role, View};
 use freshet_model::{Error, Name};
 use freshet_namespace::Context;
-use freshet_storage::errors::unreachable;
 use freshet_storage::head::Head;
 use freshet_storage::lineage::current_head::read_current_head;
 use freshet_storage::lineage::floor::Floor;
+use freshet_storage::list::markers::list_markers;
 use freshet_storage::list::{PAGE_KEYS, list_all, pages};
 use freshet_storage::log::SEAL_BYTES;
-use freshet_storage::paths::{self, Marker, Part};
+use freshet_storage::paths::{self, Part};
 use freshet_storage::position::Epoch;
-use freshet_storage::retention::marker::watch_period;
+use freshet_storage::retention::marker::{put_reminder, watch_period};
 use freshet_storage::retention::purging::AT_ONCE;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
@@ -198,7 +197,8 @@ impl Census {
             if !objects.parts.iter().any(|it| matches!(it, Part::Log(at) if *at >= head.position)) {
                 return Ok(Some(hasher.finish()));
             }
-            if !self.has_marker(&name).await? {
+            // With none, no sweep would visit the namespace if its owner died now.
+            if list_markers(&self.context.bucket, &name).await?.is_empty() {
                 self.remind(&name).await?;
             }
             return Ok(None);
@@ -216,17 +216,9 @@ impl Census {
         self.remind(&name).await.map(|()| None)
     }
 
-    /// Whether a sweep would visit the namespace if its owner died now.
-    async fn has_marker(&self, name: &Name) -> Result<bool, Error> {
-        let listed = list_all(&self.context.bucket, &paths::markers_of(name)).await?;
-        let mut markers = listed.iter().filter_map(|it| Marker::parse(&it.key));
-        Ok(markers.any(|(_, marker)| marker.due.is_none()))
-    }
-
     /// Its key is always the same, so that a namespace which cannot be visited gathers no more.
     async fn remind(&self, name: &Name) -> Result<(), Error> {
-        let reminder = Marker { id: Epoch(0).object_id(0), due: Some(AT_ONCE) };
-        self.context.bucket.put(&reminder.key(name), Bytes::new()).await.map_err(unreachable)
+        put_reminder(&self.context.bucket, name, Epoch(0).object_id(0), AT_ONCE).await
     }
 }
 

@@ -13,6 +13,7 @@
 mod abridged;
 mod cuts;
 pub mod live_keys;
+pub mod markers;
 mod mending;
 mod pages;
 mod scan;

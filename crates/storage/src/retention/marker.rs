@@ -48,13 +48,12 @@ pub async fn put_marker(
 
 /// Saves a marker that no sweep acts on before `due`. It watches for no PUT, so one visit is enough.
 pub async fn put_reminder(
-    host: &Host,
     bucket: &Bucket,
     name: &Name,
-    epoch: Epoch,
+    id: ObjectId,
     due: i64,
 ) -> Result<(), Error> {
-    let reminder = Marker { id: epoch.object_id(host.token()), due: Some(due) };
+    let reminder = Marker { id, due: Some(due) };
     bucket.put(&reminder.key(name), Bytes::new()).await.map_err(unreachable)
 }
 

@@ -10,18 +10,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use freshet_bucket::{Bucket, Doubt};
 use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::{Encryption, Error};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Head, ReceiptsInfo};
-use freshet_storage::paths::{self, Marker, Part, Side};
+use freshet_storage::paths::{self, Part, Side};
 use freshet_storage::position::Position;
 use freshet_storage::receipts::{Receipt, put_receipts};
 use freshet_storage::retention::marker::{
-    last_time_to_put, put_marker, put_while_watched, watch_period,
+    last_time_to_put, put_marker, put_reminder, put_while_watched, watch_period,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify};
@@ -407,8 +406,7 @@ impl Collector {
         let Tenure { context, name, .. } = &*self.tenure;
         if let Some(due) = due {
             // Under the same id, by which this node's sweeps know it for their own.
-            let reminder = Marker { id: marker, due: Some(due) }.key(name);
-            context.bucket.put(&reminder, Bytes::new()).await.map_err(unreachable)?;
+            put_reminder(&context.bucket, name, marker, due).await?;
         }
         context.bucket.delete(&[paths::marker(name, marker)]).await.map_err(unreachable)
     }

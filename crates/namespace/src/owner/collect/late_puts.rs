@@ -12,9 +12,9 @@ use std::time::Duration;
 use freshet_format::ObjectId;
 use freshet_model::Error;
 use freshet_storage::errors::unavailable;
-use freshet_storage::list::list_all;
+use freshet_storage::list::markers::list_markers;
 use freshet_storage::log::seal;
-use freshet_storage::paths::{Marker, Part, markers_of};
+use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
 use freshet_storage::retention::marker::watch_period;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -96,9 +96,6 @@ impl Collector {
 
     async fn markers_of_doubt(&self) -> Result<BTreeSet<ObjectId>, Error> {
         let Tenure { context, name, .. } = &*self.tenure;
-        let listed = list_all(&context.bucket, &markers_of(name)).await?;
-        let markers = listed.iter().filter_map(|it| Marker::parse(&it.key));
-        let ids = markers.filter(|(_, it)| it.due.is_none()).map(|(_, it)| it.id);
-        Ok(&BTreeSet::from_iter(ids) - &self.markers_accounted_for())
+        Ok(&list_markers(&context.bucket, name).await? - &self.markers_accounted_for())
     }
 }
