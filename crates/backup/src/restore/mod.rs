@@ -210,6 +210,8 @@ impl Restorer<'_> {
             // The swap itself may have outlasted the reminder.
             self.remind(name, epoch, wait_ms, due).await?;
             if may_have_leftovers(&head, epoch, &restored.contents) {
+                // A run that has joined ours may have been killed before it left its own marker.
+                put_marker(host, bucket, name, epoch).await?;
                 delete_leftovers(bucket, name, epoch, &head).await?;
             }
         }
@@ -265,7 +267,8 @@ impl Restorer<'_> {
         let now = self.bucket.time_of_day();
         if *due <= now.saturating_add(wait_ms / 2) {
             *due = now.saturating_add(wait_ms);
-            put_reminder(&self.archive.host, self.bucket, name, epoch, *due).await?;
+            let id = epoch.object_id(self.archive.host.token());
+            put_reminder(self.bucket, name, id, *due).await?;
         }
         Ok(())
     }

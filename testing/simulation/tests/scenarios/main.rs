@@ -4,6 +4,7 @@
 mod absences;
 mod acquittals;
 mod background_copies;
+mod backup_purges;
 mod backup_races;
 mod backup_stores;
 mod backups;
