@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 666: 22 open, 25 partly fixed, 618 fixed, 1 refuted.
+There are 675: 21 open, 27 partly fixed, 626 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -27,6 +27,7 @@ There are 666: 22 open, 25 partly fixed, 618 fixed, 1 refuted.
 | [purge_is_blind](purge_is_blind.md) | partly fixed | security | A purge is said to be done beside copies that Freshet cannot see |
 | [fanout_kills_all](fanout_kills_all.md) | open | crash or hang | A query across namespaces that could crash a node would crash them all |
 | [insisting_client_kills](insisting_client_kills.md) | partly fixed | crash or hang | A client that never stops resending a deadly request keeps killing nodes |
+| [late_resend_kills_third](late_resend_kills_third.md) | partly fixed | crash or hang | A deadly request can kill a third node if its first resend comes late |
 | [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | open | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
 | [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
@@ -34,7 +35,7 @@ There are 666: 22 open, 25 partly fixed, 618 fixed, 1 refuted.
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [new_keys_refused_after_revoked_deletion](new_keys_refused_after_revoked_deletion.md) | open | lost service | For a day after a deletion under a revoked key, the name refuses new keys that have no count |
 | [old_canary_shuts_sound_namespace](old_canary_shuts_sound_namespace.md) | open | lost service | A canary under a disabled version of a key shuts the key's newer namespaces |
-| [renamed_desk_shuts_out_new_tenants](renamed_desk_shuts_out_new_tenants.md) | open | lost service | After a key that only reads is renamed, new tenants within its prefix get a 403 |
+| [renamed_desk_shuts_out_new_tenants](renamed_desk_shuts_out_new_tenants.md) | partly fixed | lost service | After a key that only reads was renamed, new tenants within its prefix got a 403 |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
@@ -72,6 +73,7 @@ There are 666: 22 open, 25 partly fixed, 618 fixed, 1 refuted.
 | [copy_lost_in_upgrade](copy_lost_in_upgrade.md) | fixed | lost data | During an upgrade, deleting the source of a copy could lose both |
 | [damaged_catalog_drops_namespaces](damaged_catalog_drops_namespaces.md) | fixed | lost data | After one damaged catalog, a partial backup destroyed the other namespaces' backups |
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
+| [damaged_image_lifts_guard_on_keep](damaged_image_lifts_guard_on_keep.md) | fixed | lost data | A damaged image let a new cluster's `--keep` remove the sound backups |
 | [damaged_put](damaged_put.md) | fixed | lost data | A PUT that was damaged on its way was saved and acknowledged |
 | [data_folder_loses_files](data_folder_loses_files.md) | fixed | lost data | `freshet dev` and `freshet emulator` deleted and overwrote other programs' files in their `--data` folder |
 | [deletion_ignores_parameters](deletion_ignores_parameters.md) | fixed | lost data | A DELETE that named one row in its query string deleted the whole namespace |
@@ -333,6 +335,7 @@ There are 666: 22 open, 25 partly fixed, 618 fixed, 1 refuted.
 | [groups_return_rows_unaudited](groups_return_rows_unaudited.md) | fixed | security | Groups and the recall call returned rows that were not logged |
 | [key_file_fails_open](key_file_fails_open.md) | fixed | security | One syntax error in the key file kept every revoked key working |
 | [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |
+| [lone_revoked_reader_opens_prefix](lone_revoked_reader_opens_prefix.md) | fixed | security | A reader's revoked entry opened a departed tenant's prefix |
 | [metadata_service_asked](metadata_service_asked.md) | fixed | security | The metadata service could be asked in spite of `AWS_EC2_METADATA_DISABLED` |
 | [narrowed_key_still_deletes](narrowed_key_still_deletes.md) | fixed | security | A DELETE with a late body escaped `no_delete` |
 | [nested_prefixes](nested_prefixes.md) | fixed | security | One tenant's prefix silently covered another's |
@@ -562,6 +565,7 @@ There are 666: 22 open, 25 partly fixed, 618 fixed, 1 refuted.
 | [uploads_void_every_key](uploads_void_every_key.md) | fixed | lost service | A node that was out of file descriptors refused every key |
 | [verify_excuses_old_head](verify_excuses_old_head.md) | fixed | lost service | `verify` found no damage in a head that had gone back |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
+| [wide_rows_outlast_their_job](wide_rows_outlast_their_job.md) | fixed | lost service | Indexing wide rows took the square of their width, so that a fold could run out of time |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [abandoned_fanout_names_nothing](abandoned_fanout_names_nothing.md) | fixed | broken promise | An abandoned query across namespaces was logged without their names |
 | [abandoned_snapshot_delays_purge](abandoned_snapshot_delays_purge.md) | fixed | broken promise | An abandoned query across namespaces kept deleted rows on a cache disk past their deadline |
@@ -580,6 +584,7 @@ There are 666: 22 open, 25 partly fixed, 618 fixed, 1 refuted.
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
 | [deposed_claimant_raises_alert](deposed_claimant_raises_alert.md) | fixed | broken promise | A node that is deposed while it opens a namespace can report it as damaged |
 | [digests_pile_up](digests_pile_up.md) | fixed | broken promise | Every brief namespace left an object under `digests/` for a day |
+| [erase_again_forgets_killed_restore](erase_again_forgets_killed_restore.md) | fixed | broken promise | A second `erase` passed over a killed restore whose purge was running |
 | [erase_misses_abandoned_copy](erase_misses_abandoned_copy.md) | fixed | broken promise | `freshet erase` missed the destination of an abandoned copy |
 | [erase_misses_deleted_branch](erase_misses_deleted_branch.md) | fixed | broken promise | `freshet erase` did not name a deleted branch that still had the rows |
 | [erase_misses_half_restore](erase_misses_half_restore.md) | fixed | broken promise | `freshet erase` missed what a killed restore had uploaded under a new name |
@@ -614,9 +619,11 @@ There are 666: 22 open, 25 partly fixed, 618 fixed, 1 refuted.
 | [loans_in_a_circle](loans_in_a_circle.md) | fixed | broken promise | Legal holds that were made of each other kept their rows for ever |
 | [long_past_cannot_be_copied](long_past_cannot_be_copied.md) | fixed | broken promise | A past of many small writes could not be copied |
 | [lost_image_hides_files_from_keep](lost_image_hides_files_from_keep.md) | fixed | broken promise | A deleted image hid its files from `--keep` |
+| [lost_image_stops_backups_after_upgrade](lost_image_stops_backups_after_upgrade.md) | fixed | broken promise | A lost image stopped a namespace's backups after an upgrade or a restore |
 | [newcomer_waits_for_its_sweep](newcomer_waits_for_its_sweep.md) | fixed | broken promise | A query through a node that had just joined waited for that node's own sweep |
 | [null_vector_across](null_vector_across.md) | fixed | broken promise | Across namespaces, a filter for rows that lack a vector got a 400 |
 | [old_owner_collects_a_restore_point](old_owner_collects_a_restore_point.md) | fixed | broken promise | During an upgrade, `verify` called a sound namespace damaged |
+| [old_restore_is_called_changed](old_restore_is_called_changed.md) | fixed | broken promise | A namespace that an earlier release restored was called changed |
 | [one_key_holds_up_collection](one_key_holds_up_collection.md) | fixed | broken promise | One object that could not be deleted kept other deleted rows in the bucket for good |
 | [options_parsed_inexactly](options_parsed_inexactly.md) | fixed | broken promise | Options and constants with many digits are read slightly wrong |
 | [outage_noticed_late](outage_noticed_late.md) | fixed | broken promise | After reads had been cut off, an outage was noticed up to 8 s late |
@@ -632,6 +639,7 @@ There are 666: 22 open, 25 partly fixed, 618 fixed, 1 refuted.
 | [purge_misses_restores_late_put](purge_misses_restores_late_put.md) | fixed | broken promise | A purge gave a killed restore's PUT no time to land |
 | [purge_of_nothing_kept](purge_of_nothing_kept.md) | fixed | broken promise | A deleted namespace that kept no past seemed purged while its rows were in the bucket |
 | [purge_on_versioned_bucket](purge_on_versioned_bucket.md) | fixed | broken promise | A purge said that it was done on a bucket that keeps old versions |
+| [purge_status_ends_in_404](purge_status_ends_in_404.md) | fixed | broken promise | The status of a killed restore's purge ended in a 404 |
 | [reads_wait_into_an_outage](reads_wait_into_an_outage.md) | fixed | broken promise | A read that was under way as an outage began waited up to 20 s for its 503 |
 | [refusal_has_no_request_id](refusal_has_no_request_id.md) | fixed | broken promise | Early refusals had no request id |
 | [refused_copy_logged_as_done](refused_copy_logged_as_done.md) | fixed | broken promise | The audit log showed a refused copy in the background as done |
@@ -644,6 +652,7 @@ There are 666: 22 open, 25 partly fixed, 618 fixed, 1 refuted.
 | [restores_late_put_outlives_purge](restores_late_put_outlives_purge.md) | fixed | broken promise | A purge gave a restore's late PUT no time to land, if that restore had been finished |
 | [restores_resent_put_outlives_purge](restores_resent_put_outlives_purge.md) | fixed | broken promise | A purge gave no time to a PUT that a restore had sent again |
 | [revoked_hold_cannot_be_lifted](revoked_hold_cannot_be_lifted.md) | fixed | broken promise | A legal hold could not be lifted once its key was revoked |
+| [rival_restores_put_outlives_purge](rival_restores_put_outlives_purge.md) | fixed | broken promise | A purge gave no time to the PUT of a restore that had joined another |
 | [rollback_refuses_patch_of_reused_name](rollback_refuses_patch_of_reused_name.md) | fixed | broken promise | After a rollback, an attribute with a dropped vector's name could not be patched |
 | [salvage_stops_at_a_seal](salvage_stops_at_a_seal.md) | fixed | broken promise | The guide's steps did not get back writes from an epoch that the true history had sealed |
 | [scorecard_not_sent](scorecard_not_sent.md) | fixed | broken promise | The scorecard counted requests that it never sent as queries that had failed |
