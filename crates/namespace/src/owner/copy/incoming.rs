@@ -144,8 +144,7 @@ impl StagedCopy {
         // A fold that fails does not cancel the copying, whose results serve the next attempt too.
         let (copied, folded) =
             futures::join!(self.copy_segments(tenure, collector, source, foreign), folds);
-        copied?;
-        let (folded, outputs) = folded?;
+        let (folded, outputs) = copied.and(folded)?;
 
         let rename = |object| self.segments.get(&object).map_or(object, Output::id);
         let renamed = |info: SegmentInfo| match self.segments.get(&info.object) {
