@@ -95,7 +95,12 @@ impl Workload {
                 patience += dice.span(ms(4_000));
                 sleep(dice.millis(250..=750)).await;
             };
-            self.watch_for_life(source, &mut first_life, between_attempts).await;
+            // An attempt that is in doubt may still be at work.
+            if had_doubt {
+                self.watch_for_life(source, &mut first_life, between_attempts).await;
+            } else {
+                between_attempts.await;
+            }
         }
         panic!("stuck: `{backup}` never answered {copy:?}");
     }

@@ -155,7 +155,16 @@ async fn a_node_stays_within_its_memory_beside_the_backlog_of_a_far_larger_one()
     node.kill().await;
     node.set_variable("FRESHET_MEMORY", "200MiB");
     node.start().await.unwrap();
-    site.delete().await;
+    // With no key, the resend of a deletion that was applied too late finds nothing.
+    let mut is_in_doubt = false;
+    let reply = settled(async || {
+        let reply = site.client.delete(NAME).await;
+        is_in_doubt |= reply.as_ref().is_ok_and(|it| it.status == 503);
+        reply
+    })
+    .await;
+    assert!(reply.status == 200 || is_in_doubt && reply.status == 404, "{}", reply.status);
+    assert_eq!(settled(async || site.client.metadata(NAME).await).await.status, 404);
 }
 
 #[tokio::test]
