@@ -133,7 +133,14 @@ fn heavy_throttling_of_its_segments_gets_no_request_a_424() {
             client.await_index(OTHER).await;
             set_failing(client, "segments/", Some(ReadFailure::Unavailable(0.7)));
             for _ in 0..600 {
-                assert_ne!(query(client).await, 424);
+                let mut status = query(client).await;
+                // The SDKs resend after a 503.
+                for _ in 0..2 {
+                    if status == 503 {
+                        status = query(client).await;
+                    }
+                }
+                assert_eq!(status, 200);
                 sleep(ms(1_000)).await;
             }
         },
