@@ -287,6 +287,15 @@ async fn a_range_is_a_column_at_any_level_of_an_index() {
 }
 
 #[tokio::test]
+async fn a_range_is_a_column_though_its_name_is_a_number_or_another_columns() {
+    let cluster = Cluster::start(1, &[]).await;
+    tool(&cluster, &format!("import m {}", parquet("range_names"))).await.ok();
+    assert_eq!(column(&cluster, "m", "0").await, json!([10, 11]));
+    assert_eq!(column(&cluster, "m", "page").await, json!([9, 8]));
+    assert_eq!(column(&cluster, "m", "__index_level_1__").await, json!([1, 3]));
+}
+
+#[tokio::test]
 async fn a_period_of_pandas_is_no_number_unless_it_is_declared() {
     let cluster = Cluster::start(1, &[]).await;
     let line = format!("import m {}", parquet("periods"));

@@ -118,6 +118,32 @@ async fn a_folder_fills_no_empty_cell_of_a_column_that_the_file_has() {
 }
 
 #[tokio::test]
+async fn a_row_of_empty_cells_in_a_partition_is_passed_over_unless_rows_are_numbered() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    std::fs::create_dir(folder.0.path().join("m=1")).unwrap();
+    let file = save(&folder, "m=1/0.csv", "n,text\n,\n7,x\n");
+    tool(&cluster, &format!("import a {file} --id-column n")).await.ok();
+    assert_eq!(exported(&cluster, "a").await.1, [json!({"id": 7, "m": "1", "text": "x"})]);
+    tool(&cluster, &format!("import b {file} --first-id 0")).await.ok();
+    assert_eq!(exported(&cluster, "b").await.1[0], json!({"id": 0, "m": "1"}));
+}
+
+#[tokio::test]
+async fn a_dropped_column_of_both_a_folder_and_a_file_is_not_declared() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    for (name, text) in [("m=1", "id,m\n1,1\n"), ("m=2", "id\n2\n"), ("old", "id\n3\n")] {
+        std::fs::create_dir(folder.0.path().join(name)).unwrap();
+        save(&folder, &format!("{name}/0.csv"), text);
+    }
+    let path = folder.0.path().display();
+    tool(&cluster, &format!("import a {path}/m=1 {path}/old --drop-column m")).await.ok();
+    tool(&cluster, &format!("import a {path} --drop-column m")).await.ok();
+    assert_eq!(exported(&cluster, "a").await.1, [1, 2, 3].map(|id| json!({"id": id})));
+    let metadata = cluster.client(0).metadata("a").await.unwrap().ok().unwrap();
+    assert!(metadata["schema"]["id"].is_object() && metadata["schema"]["m"].is_null());
+}
+
+#[tokio::test]
 async fn the_files_of_a_delta_table_are_refused() {
     let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
     std::fs::create_dir(folder.0.path().join("_delta_log")).unwrap();

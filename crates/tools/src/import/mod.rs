@@ -29,7 +29,7 @@ use self::vector::Start;
 use crate::many::Jobs;
 use crate::progress;
 use crate::remote::{Connection, Remote};
-use crate::source::{Declarations, Input, Record, Source, vector_declaration};
+use crate::source::{Declarations, Input, Source, vector_declaration};
 
 /// The flags of `freshet import`.
 #[derive(clap::Args)]
@@ -165,21 +165,19 @@ fn open(arguments: &Arguments, existing: Declarations, bar: &ProgressBar) -> Res
             declarations.insert(id_column.clone(), id);
         }
     }
-    let Source { mut implied, mut records } = arguments.input.open(&declared, bar)?;
+    let open =
+        |bar: &ProgressBar| arguments.input.open(&declared, arguments.first_id.is_some(), bar);
+    let Source { mut implied, mut records } = open(bar)?;
     // The node infers every other type of id.
     let uuid = implied.remove(id_column).filter(|id| id["type"] == "uuid");
     implied.extend(uuid.map(|id| ("id".to_owned(), id)));
 
     let may_count = arguments.input.is_matrix();
-    if !may_count && arguments.first_id.is_none() {
-        // Spreadsheets leave rows of empty cells. Where rows are counted, such a row has its place.
-        records = Box::new(records.filter(|record| !record.as_ref().is_ok_and(Record::is_empty)));
-    }
     let start = Start::peek(&mut records)?;
     let vector = start.find_vector(&declared.all, &implied, arguments.options.metric.is_some())?;
     implied.extend(vector.map(|name| (name, vector_declaration())));
     if start.lacks_a_list(&declared.all, &implied) {
-        let ahead = arguments.input.open(&declared, &ProgressBar::hidden())?.records;
+        let ahead = open(&ProgressBar::hidden())?.records;
         start.watch(&declared.all, &implied, ahead).try_for_each(|record| record.map(drop))?;
     }
     let records = start.watch(&declared.all, &implied, records);

@@ -80,10 +80,16 @@ impl Input {
     }
 
     /// Reading moves `bar`. Where text could mean several things, it is read as `declared`.
-    pub fn open(&self, declared: &Declared, bar: &ProgressBar) -> Result<Source> {
+    /// Spreadsheets leave rows of empty cells. Such a row has its place only where rows `are_counted`.
+    pub fn open(
+        &self,
+        declared: &Declared,
+        are_counted: bool,
+        bar: &ProgressBar,
+    ) -> Result<Source> {
         let mut source = match (&self.paths[..], &self.attributes) {
             ([path], _) if self.is_matrix() => self.open_vectors(path, declared, bar)?,
-            (paths, None) => self.open_tables(paths, self.format, declared, bar)?,
+            (paths, None) => self.open_tables(paths, self.format, declared, are_counted, bar)?,
             (_, Some(_)) => bail!("--attributes goes only with one .npy file"),
         };
         for name in &self.vector_column {
@@ -112,7 +118,8 @@ impl Input {
         let (mut files, format) = files::find(paths, format)?;
         for File { path, partition } in files.iter_mut().filter(|_| format == Format::Csv) {
             let names = csv::names(path, &self.dialect).with_context(|| reading(path))?;
-            names.iter().for_each(|name| partition.leave_out(name));
+            let kept = names.iter().filter(|name| !self.drop_column.contains(name));
+            kept.for_each(|name| partition.leave_out(name));
         }
         Ok((files, format))
     }
@@ -123,16 +130,21 @@ impl Input {
         paths: &[PathBuf],
         format: Option<Format>,
         declared: &Declared,
+        are_counted: bool,
         bar: &ProgressBar,
     ) -> Result<Source> {
         let (files, format) = self.find(paths, format)?;
-        let Reader { implied, open } = self.survey(&files, format, declared)?;
+        let Reader { mut implied, open } = self.survey(&files, format, declared)?;
+        // The readers are not told to drop a name that a folder gives.
+        implied.retain(|name, _| !self.drop_column.contains(name));
         let (dropped, bar) = (self.drop_column.clone(), bar.clone());
         let records = files.into_iter().flat_map(move |File { path, mut partition }| {
             bar.set_position(0);
             let records =
                 open(&path, &bar).unwrap_or_else(|error| Box::new(std::iter::once(Err(error))));
             let dropped = dropped.clone();
+            let records =
+                records.filter(move |it| are_counted || !it.as_ref().is_ok_and(Record::is_empty));
             records.map(move |record| {
                 record
                     .and_then(|it| complete(it, &mut partition, &dropped))
@@ -205,8 +217,15 @@ impl Input {
             return Ok(Source { implied: Declarations::new(), records });
         };
         check_is_plain_file(path)?;
-        let open =
-            || self.open_tables(std::slice::from_ref(path), None, declared, &ProgressBar::hidden());
+        let open = || {
+            self.open_tables(
+                std::slice::from_ref(path),
+                None,
+                declared,
+                true,
+                &ProgressBar::hidden(),
+            )
+        };
         // Files of unequal length are out of step, so no row of theirs should be written.
         let mut rows = 0;
         for record in open()?.records {

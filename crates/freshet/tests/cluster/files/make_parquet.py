@@ -57,6 +57,8 @@ for name, frame in {
     "range_index": pd.DataFrame({"text": ["x", "y"]}, index=pd.RangeIndex(4101, 4105, 2, name="id")),
     "range_levels": pd.DataFrame({"id": [1, 2]}, index=pd.MultiIndex.from_arrays(
         [["a", "b"], pd.RangeIndex(10, 12), pd.RangeIndex(1, 5, 2)], names=["doc", "page", "line"])),
+    "range_names": pd.DataFrame({"id": [1, 2], "page": [9, 8]}, index=pd.MultiIndex.from_arrays(
+        [pd.RangeIndex(10, 12), pd.RangeIndex(1, 5, 2)], names=[0, "page"])),
     "periods": pd.DataFrame({"id": [1], "month": [pd.Period("2024-01")]}),
 }.items():
     frame.to_parquet(pathlib.Path(__file__).with_name(f"{name}.parquet"))

@@ -83,8 +83,7 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
     bar.set_length(row_count);
     let (mut names, mut columns) = (Vec::new(), Vec::new());
     let projection = project(metadata.schema(), "", options, &mut names, &mut columns)?;
-    let mut indexes = note.range_indexes(row_count);
-    indexes.retain(|it| !names.contains(&it.name));
+    let mut indexes = note.range_indexes(row_count, &names);
     names.extend(indexes.iter().map(|it| it.name.clone()));
     indexes.retain(|it| !dropped.contains(&it.name));
     for pandas::RangeIndex { name, .. } in &indexes {

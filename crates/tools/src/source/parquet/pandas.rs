@@ -11,6 +11,7 @@ pub(super) struct Note(Value);
 /// An index of evenly spaced integers that has a name, but no column.
 #[derive(Deserialize)]
 pub(super) struct RangeIndex {
+    #[serde(skip)]
     pub name: String,
     start: i64,
     stop: i64,
@@ -34,9 +35,19 @@ impl Note {
     }
 
     /// A part of a table keeps the note of the whole. pandas then ignores the range, and so does this.
-    pub fn range_indexes(&self, rows: u64) -> Vec<RangeIndex> {
+    /// One whose name is `taken` gets the name under which pandas would have stored it as a column.
+    pub fn range_indexes(&self, rows: u64, taken: &[String]) -> Vec<RangeIndex> {
         let levels = self.0["index_columns"].as_array().into_iter().flatten();
-        let ranges = levels.filter_map(|level| RangeIndex::deserialize(level).ok());
+        let ranges = levels.enumerate().filter_map(|(place, level)| {
+            let name = match &level["name"] {
+                Value::Null => return None,
+                Value::String(name) => name.clone(),
+                other => other.to_string(),
+            };
+            let name =
+                if taken.contains(&name) { format!("__index_level_{place}__") } else { name };
+            Some(RangeIndex { name, ..RangeIndex::deserialize(level).ok()? })
+        });
         ranges.filter(|it| rows > 0 && it.at(rows - 1).is_some() && it.at(rows).is_none()).collect()
     }
 
