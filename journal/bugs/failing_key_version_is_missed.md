@@ -3,8 +3,8 @@
 - **Status:** partly fixed
 - **Harm:** security
 - **Found by:** an independent tester of keys
-- **Test:** `a_disabled_version_of_a_key_is_noticed_though_the_store_answers_with_a_503`, `a_disabled_version_of_a_key_is_noticed_though_each_503_is_slow` and `a_namespace_can_be_deleted_while_a_version_of_its_key_fails` in `crates/freshet/tests/cluster/customer_keys.rs`, and all of `testing/simulation/tests/scenarios/failing_versions.rs`
-- **Left:** While the reads of its objects hang, and do not fail, the namespace is dropped but cannot be deleted. `the_namespace_can_be_deleted_while_its_reads_hang` is expected to fail. By reading, a node that has to open it cannot delete it either if only later entries of its log fail.
+- **Test:** `a_disabled_version_of_a_key_is_noticed_though_the_store_answers_with_a_503`, `a_disabled_version_of_a_key_is_noticed_though_each_503_is_slow` and `a_namespace_can_be_deleted_while_a_version_of_its_key_fails` in `crates/freshet/tests/cluster/customer_keys.rs`
+- **Left:** A version whose reads hang is still missed, so its cached rows are served. While the store answers with a 5xx, the namespace gets 503s for 424s, and cannot be deleted. `a_namespace_can_be_deleted_while_a_version_of_its_key_fails` is expected to fail, and so are `rows_are_not_served_after_a_minute_if_their_reads_hang` and three more in `testing/simulation/tests/scenarios/failing_versions.rs`.
 
 ## How it showed
 
@@ -17,28 +17,29 @@ The rule for failures of any kind covered only the canary, which was [under anot
 ## Fix
 
 An object counts as refused if eight reads of it fail in a row, half a second apart, while the store answers a read beside each. The node then drops the namespace.
-Two failures are enough if they take five seconds, and a read that hangs for five seconds has failed.
-
-The object is then tried in every round. If it fails again, the bucket expects refusals under that namespace, until the object is readable or gone.
-Requests then get a 424, and a deletion works. Opening a namespace has its segments and the first entry of its log watched, so a node that has just started gets there too.
+Two failures are enough if they take five seconds. Its requests fail as in an outage, and not with a 424.
 
 ## Cost
 
 A namespace under a customer's key loses its caches if the store fails its objects alone for four seconds, just as they are tried.
 With 70% of reads throttled, a tester saw that for four or five of 30 namespaces, each with a false warning. No request failed (throttling_passes_for_revocation).
-The second round is there so that such throttling hardly ever brings a 424. Objects that hang stretch a round from 10 s to at most 15 s.
 
 ## Attempts to break it
 
 An independent tester found that eight slow failures outlasted the round of checks (slowly_failing_key_version_is_missed), and that the dropped namespace
-could not be deleted (failing_key_version_blocks_deletion). Both were mended. Expecting refusals was not enough for the second, for two reasons:
+could not be deleted (failing_key_version_blocks_deletion). The first was mended.
 
-- The cache's reads of segments passed by that check.
-- The canary was readable, so each round had the namespace opened afresh. Opening and deleting take longer than a round, so no deletion ever ended.
+For the second, the bucket was told to expect refusals under that namespace, as it is for a failing canary. The opening still did not end,
+so that was taken out. The fix stays, since serving the rows was worse.
 
-The simulation showed that a read which hung was cut off with its round, and never judged. Its rows were still served.
+## What failed
 
-## Why the rest is not fixed
+Two reasons for that were traced. The cache's reads of segments passed by the check. And the canary was readable, so each round had the namespace opened afresh, before a deletion could end.
 
-The same fix was tried with reads that hang, and no deletion ended in 20 minutes. Each read takes 20 s to count as refused, and a deletion needs several in a row within its 25 s.
-A shorter limit would let a slow store pass for a refusal, even of a seal. Remembering the verdict on each object might do, and has not been tried.
+`3ac1ec6d` mended both, tried a failing object in every round, and counted a read of five seconds as failed. Deletions then worked, and reads that hung were noticed. An independent tester found what that cost:
+
+- A store that took 6 s over each read of a segment, and failed none, had sound namespaces called revoked, with 424s (slow_reads_pass_for_revocation). So had throttling of 90%.
+- A name that was used again with no key got a 424 after one second of throttling (reused_name_inherits_refusals).
+- Among 3,000 namespaces, rows were still served after 91 s, where the build before took under a minute (many_failing_objects_outlast_the_minute).
+
+It was undone, since a slow store is far more common than a key service that hangs for one version. Nothing that a node sees tells those two apart.

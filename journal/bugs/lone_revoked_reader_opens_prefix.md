@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent tester of clients
-- **Test:** `a_readers_revoked_entry_is_no_handover_though_its_next_key_comes_later` and `an_heir_that_no_node_saw_in_force_can_come_back_or_pass_the_prefix_on` in `crates/server/src/keys/tests.rs`
+- **Test:** `a_readers_revoked_entry_opens_nothing_though_its_next_key_comes_later` in `crates/server/src/keys/tests.rs`
 
 ## How it showed
 
@@ -16,8 +16,12 @@ A revoked entry does not say whether it could write. It counted as a handover un
 
 ## Fix
 
-No revoked or expired entry counts as a handover. The guess from its tenant's other keys is gone.
+Holders that only read keep a prefix open only if no holder has ever left it. So a wrong handover opens nothing. The test was seen to fail without that.
 
 ## Cost
 
-If no node has seen an heir's key in force, the old tenant's name can be given the prefix again. That heir has written nothing. A handover that an earlier build has saved stays.
+After a handover, a prefix whose heir has only read keys takes `--inherits` for a further tenant.
+
+## What failed
+
+At first no revoked entry counted as a handover. That let [the old name reach an heir's rows](heirs_second_key_is_no_handover.md), and was undone.

@@ -1,34 +1,23 @@
-# After a key that only reads was renamed, new tenants within its prefix got a 403
+# After a key that only reads is renamed, new tenants within its prefix get a 403
 
-- **Status:** partly fixed
+- **Status:** open
 - **Harm:** lost service
-- **Workaround:** Give the old name a read key with `--allow-overlap` again, and revoke it while a node runs.
+- **Workaround:** Give their keys `--allow-overlap`.
 - **Found by:** an independent tester of keys
-- **Test:** `renaming_a_reader_closes_nothing_to_new_tenants`, `the_renaming_of_a_reader_outlasts_a_restart_and_a_tenant_that_came_with_it_is_noted`, `renaming_a_reader_opens_nothing_of_a_tenant_that_has_left` and `a_renamed_reader_keeps_no_further_key_from_a_prefix_whose_tenant_is_there` in `crates/server/src/keys/tests.rs`
-- **Left:** The prefix still closes if no running node has seen the old key in force, or if that key did not allow overlaps. `renaming_a_reader_while_no_node_runs_closes_nothing_to_new_tenants` is expected to fail.
+- **Test:** `renaming_a_reader_closes_nothing_to_new_tenants` in `crates/server/src/keys/tests.rs`
+- **Left:** All of it. It takes an entry that was added by hand, since `freshet key` asks for that flag anyway. That command also asks for it for a further reader of the same prefix.
 
 ## How it showed
 
 A support desk read `firm-`, and was renamed with `--inherits`. Every later tenant within `firm-` was refused.
-And once a present tenant's reader had been renamed, `freshet key` refused a further reader of that prefix.
 
 ## Cause
 
-A reader's `inherits` [was no longer a handover](renamed_reader_opens_departed_prefix.md), so its old name counted as a tenant that had left.
+A reader's `inherits` [is no longer a handover](renamed_reader_opens_departed_prefix.md), so its old name counts as a tenant that has left.
 
-## Fix
+## Why it is not fixed
 
-A node remembers whom it has seen only reading. It counts a handover if every holder that has left is such a reader, allowed overlaps, and has an heir.
-The prefix was open while they were there, so this opens nothing. The handover is saved like any other.
+The stored claims do not say whether a past holder could write. The fix that caused this was kept, since the hole that it closed was worse.
 
-That alone would have opened a departed tenant's shorter prefix through its renamed guest, so the rule for guests now looks at the last holders only.
-`freshet key` passes over a renamed entry while a tenant may write there, as the nodes do.
-
-## Cost
-
-A tenant that allowed overlaps, and had only read keys since before a node started, passes for such a reader. Its prefix, which was open, stays open while its heir has a key.
-
-## Why the rest is not fixed
-
-A node that has just started finds the same claims and the same file after a desk was renamed as after a writer that allowed overlaps has left.
-Neither says who could write, so telling them apart takes a new stored format. The prefix then stays closed, which is the safe side.
+`90efbc8f` had a node remember whom it had seen only reading, and count a handover when such a reader was renamed. An independent tester then reached a departed tenant's rows in two ways, so it was undone.
+A tenant that had kept only a read key across a restart passed for a desk (wound_down_tenant_passes_for_desk). And [a desk's old name could write and leave without closing the prefix](returned_name_leaves_rows_open.md).

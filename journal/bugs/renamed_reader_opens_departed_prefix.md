@@ -21,7 +21,7 @@ Only a tenant that may write there takes a prefix over. A reader with `inherits`
 ## Cost
 
 The old name of a renamed reader can be given a key again. A handover that an earlier build has saved under `prefixes/` stays.
-And [a reader that is renamed while no node runs keeps new tenants out](renamed_desk_shuts_out_new_tenants.md).
+And [a renamed reader can keep new tenants out](renamed_desk_shuts_out_new_tenants.md).
 
 ## Attempts to break it
 

@@ -364,7 +364,6 @@ impl Bucket {
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
-        self.check_not_withheld(key).await?;
         let parts = match permit.priority() {
             Priority::Fill | Priority::AwaitedFill => {
                 (&self.kinds.download, MAX_DOWNLOAD_PART_BYTES)

@@ -53,16 +53,6 @@ struct Held {
     /// Those that it has used since they were last tried, which was at `tried_at`.
     objects: Vec<String>,
     tried_at: Instant,
-    /// One of its objects whose reads alone have failed. It is tried in every round, until it is readable or gone.
-    suspect: Option<String>,
-    /// Whether that has failed in a later round too, which mere throttling hardly brings about.
-    has_failed: bool,
-}
-
-impl Held {
-    fn new(now: Instant) -> Self {
-        Self { noted_at: now, objects: Vec::new(), tried_at: now, suspect: None, has_failed: false }
-    }
 }
 
 impl CustomerKeys {
@@ -75,7 +65,7 @@ impl CustomerKeys {
         if let Some(key) = encryption {
             let mut known = self.known.lock();
             let (known, now) = (known.entry(key.clone()).or_default(), self.host.now());
-            let new = || Held::new(now);
+            let new = || Held { noted_at: now, objects: Vec::new(), tried_at: now };
             known.namespaces.entry(name.clone()).or_insert_with(new).noted_at = now;
             self.first_noted.notify_one();
         }
@@ -104,43 +94,6 @@ impl CustomerKeys {
             }
         }
         due
-    }
-
-    /// Notes that the reads of a namespace's `object` keep failing, while the store answers others.
-    pub fn suspect(&self, key: &CustomerKey, name: &Name, object: String) {
-        if let Some(held) =
-            self.known.lock().get_mut(key).and_then(|it| it.namespaces.get_mut(name))
-        {
-            held.suspect.get_or_insert(object);
-        }
-    }
-
-    /// One such object of each namespace that has any, with its key and its namespace.
-    pub fn suspects(&self) -> Vec<(Arc<CustomerKey>, Name, String)> {
-        let mut suspects = Vec::new();
-        for (key, known) in self.known.lock().iter() {
-            for (name, held) in &known.namespaces {
-                suspects.extend(held.suspect.clone().map(|it| (key.clone(), name.clone(), it)));
-            }
-        }
-        suspects
-    }
-
-    /// Notes whether a namespace's suspect `has_failed` again. If so, it opens as under a revoked key, and can be deleted.
-    pub fn judge_suspect(&self, key: &CustomerKey, name: &Name, has_failed: bool) {
-        let mut all = self.known.lock();
-        let Some(held) = all.get_mut(key).and_then(|it| it.namespaces.get_mut(name)) else {
-            return;
-        };
-        held.suspect.take_if(|_| !has_failed);
-        if std::mem::replace(&mut held.has_failed, has_failed) != has_failed {
-            self.tell_bucket(&all);
-        }
-    }
-
-    /// Whether the namespace's suspect has failed again, and not been read since.
-    pub fn has_failed_object(&self, name: &Name) -> bool {
-        self.known.lock().values().filter_map(|it| it.namespaces.get(name)).any(|it| it.has_failed)
     }
 
     /// Whether the store has accepted `key` since this node last stood still, and tried nothing.
@@ -236,10 +189,8 @@ impl CustomerKeys {
     }
 
     fn tell_bucket(&self, all: &BTreeMap<Arc<CustomerKey>, Known>) {
-        let failed = all.values().flat_map(|known| {
-            known.namespaces.iter().filter(|(_, held)| known.has_failed || held.has_failed)
-        });
-        self.bucket.expect_refusals(failed.map(|(name, _)| paths::prefix(name)));
+        let failed = all.values().filter(|it| it.has_failed).flat_map(|it| it.namespaces.keys());
+        self.bucket.expect_refusals(failed.map(paths::prefix));
     }
 
     /// Makes the next check ask the store.

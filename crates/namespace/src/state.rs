@@ -88,17 +88,12 @@ pub struct Live {
     pub(crate) given_life: Option<LifeId>,
 }
 
-/// Fails if the key of `contents` is refused, and otherwise has their segments watched, and the start of their `log`.
-async fn check_key(
-    context: &Context,
-    name: &Name,
-    (contents, log): (&Contents, Option<Position>),
-) -> Result<(), Error> {
+/// Fails if the key of `contents` is refused, and otherwise has their segments watched.
+async fn check_key(context: &Context, name: &Name, contents: &Contents) -> Result<(), Error> {
     let encryption = &contents.schema.encryption;
     context.keys.check_readable(name, encryption).await?;
     let segments = contents.segments.iter().map(|info| freshet_storage::paths::segment(name, info));
-    let entry = log.map(|position| Part::Log(position).key(name));
-    context.keys.note_use(name, encryption, segments.chain(entry));
+    context.keys.note_use(name, encryption, segments);
     Ok(())
 }
 
@@ -226,16 +221,16 @@ impl Documents {
 }
 
 impl Live {
-    /// The documents in a head's segments. Its `log` is only watched for a revocation.
+    /// The documents in a head's segments.
     pub async fn open(
         context: &Context,
         name: &Name,
-        (contents, log): (&Contents, Option<Position>),
+        contents: &Contents,
         purpose: Purpose,
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at, given_life } = contents.clone();
         check_directories_fit(context, &segments)?;
-        check_key(context, name, (contents, log)).await?;
+        check_key(context, name, contents).await?;
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let opened = loader.open(&segments, purpose, move |opened, reader| {
             Snapshot::open(&Checkpoint::default(), schema.clone(), &opened, &mut lookups, reader)
@@ -248,12 +243,12 @@ impl Live {
         checkpoint: impl Future<Output = Checkpoint>,
         context: &Context,
         name: &Name,
-        (contents, log): (&Contents, Option<Position>),
+        contents: &Contents,
         purpose: Purpose,
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at, given_life } = contents.clone();
         check_directories_fit(context, &segments)?;
-        check_key(context, name, (contents, log)).await?;
+        check_key(context, name, contents).await?;
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let (opened, checkpoint) =
             futures::join!(loader.open(&segments, purpose, |opened, _| Ok(opened)), checkpoint,);
@@ -419,7 +414,6 @@ impl State {
         purpose: Purpose,
     ) -> Result<Option<Live>, Error> {
         let Some(contents) = &head.contents else { return Ok(None) };
-        let contents = (contents, Some(head.position));
         let Some(info) = &head.checkpoint else {
             return Live::open(context, name, contents, purpose).await.map(Some);
         };

@@ -12,7 +12,6 @@ use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{Ending, KEY_CHECK_INTERVAL, Replica, wipe_caches};
 use freshet_storage::canary::is_store_answering;
 use freshet_storage::paths::{self, Side};
-use futures::future::join;
 use futures::{FutureExt, StreamExt, stream};
 
 use crate::registry::Registry;
@@ -23,22 +22,6 @@ const MAX_OBJECT_FAILURES: usize = 8;
 /// Two failures are enough if they take so long, since each round of checks is cut short.
 const MAX_TIME_FAILING: Duration = Duration::from_secs(5);
 const OBJECT_PAUSE: Duration = Duration::from_millis(500);
-/// A read that takes longer has failed, as any other would have.
-const OBJECT_READ_LIMIT: Duration = Duration::from_secs(5);
-/// Objects that do not answer must not hold up the next round for long. This leaves time for two reads that hang.
-const MAX_TIME_CHECKING: Duration = Duration::from_secs(15);
-
-/// What the store does with the reads of an object.
-enum Reads {
-    /// It gives the object out, or says that there is none.
-    Answered,
-    /// It refuses the object's key.
-    Refused,
-    /// They keep failing, while it answers others.
-    FailAlone,
-    /// Others fail too, which says nothing of the key.
-    Outage,
-}
 
 /// Runs for ever. While no key is in use it does not even wake.
 pub(crate) async fn run(registry: Arc<Registry>) {
@@ -48,12 +31,10 @@ pub(crate) async fn run(registry: Arc<Registry>) {
         let check = |(key, names)| check(&registry, key, names);
         stream::iter(in_use).for_each_concurrent(CONCURRENT_CHECKS, check).await;
         let due = stream::iter(context.keys.take_due_objects());
-        let suspects = stream::iter(context.keys.suspects());
-        let checks = join(
-            due.for_each_concurrent(CONCURRENT_CHECKS, |it| check_object(&registry, it)),
-            suspects.for_each_concurrent(CONCURRENT_CHECKS, |it| check_suspect(&registry, it)),
-        );
-        let _ = context.host.timeout(MAX_TIME_CHECKING, checks.boxed()).await;
+        // Objects that do not answer must not hold up the next round.
+        let checks =
+            due.for_each_concurrent(CONCURRENT_CHECKS, |it| check_object(&registry, it)).boxed();
+        let _ = context.host.timeout(KEY_CHECK_INTERVAL, checks).await;
         context.host.sleep_until(began + KEY_CHECK_INTERVAL).await;
 
         let note = |replica: &Replica| note_use(&registry, replica);
@@ -75,39 +56,19 @@ fn note_use(registry: &Registry, replica: &Replica) {
 }
 
 async fn check_object(registry: &Registry, (key, name, object): (Arc<CustomerKey>, Name, String)) {
-    match try_object(registry, &object).await {
-        Reads::Answered | Reads::Outage => return,
-        Reads::Refused => {}
-        Reads::FailAlone => registry.context.keys.suspect(&key, &name, object),
-    }
-    wipe(registry, &name, &key);
-}
-
-/// It drops nothing, since the object may belong to an earlier life of the name.
-async fn check_suspect(registry: &Registry, (key, name, object): (Arc<CustomerKey>, Name, String)) {
-    let has_failed = match try_object(registry, &object).await {
-        Reads::Outage => return,
-        Reads::Answered | Reads::Refused => false,
-        Reads::FailAlone => true,
-    };
-    registry.context.keys.judge_suspect(&key, &name, has_failed);
-}
-
-async fn try_object(registry: &Registry, object: &str) -> Reads {
     let (host, bucket) = (&registry.context.host, &registry.context.bucket);
     let end = host.now() + MAX_TIME_FAILING;
     for failures in 0..MAX_OBJECT_FAILURES {
         if failures > 1 && host.now() >= end {
             break;
         }
-        match host.timeout(OBJECT_READ_LIMIT, bucket.get_plainly(object, 0..1)).await {
-            Ok(Ok(_)) => return Reads::Answered,
-            Ok(Err(StoreError::KeyRefused(_))) => return Reads::Refused,
-            _ if is_store_answering(bucket).await => host.sleep(OBJECT_PAUSE).await,
-            _ => return Reads::Outage,
+        match bucket.get_plainly(&object, 0..1).await {
+            Err(StoreError::KeyRefused(_)) => break,
+            Err(_) if is_store_answering(bucket).await => host.sleep(OBJECT_PAUSE).await,
+            _ => return,
         }
     }
-    Reads::FailAlone
+    wipe(registry, &name, &key);
 }
 
 fn key_of(replica: &Replica) -> Encryption {
@@ -154,8 +115,6 @@ fn reopen(registry: &Registry, name: &Name) {
     let is_shut = |it: &State| matches!(it.documents, Documents::Damaged(Error::KeyRefused(_)));
     if let Some(owned) = registry.serving(name)
         && owned.owner.replica().read(is_shut) == Ok(true)
-        // While its objects fail, opening is so slow that no deletion would end before the next round.
-        && !registry.context.keys.has_failed_object(name)
     {
         owned.owner.tenure().end(Ending::Untidy);
     }

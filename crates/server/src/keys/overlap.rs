@@ -36,27 +36,14 @@ struct Terms {
     is_present: bool,
     /// Whether such a key may write.
     writes: bool,
-    /// The most that this process has seen such a key allowed. The claims do not say.
-    seen: Seen,
     /// See [`Claim::handovers`]. Only tenants with the most can come back, or be inherited from.
     handovers: u32,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Seen {
-    #[default]
-    Never,
-    Reading,
-    Writing,
 }
 
 impl Terms {
     fn note(&mut self, grant: &Grant) {
         self.is_present |= grant.is_valid();
         self.writes |= grant.may_write();
-        if self.is_present {
-            self.seen = self.seen.max(if self.writes { Seen::Writing } else { Seen::Reading });
-        }
     }
 }
 
@@ -89,7 +76,8 @@ impl Prefixes {
     }
 
     /// Makes the tenant of `grant` a holder of `prefix`, and counts a handover if it inherits from the latest.
-    fn admit(&mut self, grant: &Grant, prefix: &str) {
+    /// A revoked entry does not say whether it could write, but its tenant's other keys may show that it `only_reads`.
+    fn admit(&mut self, grant: &Grant, prefix: &str, only_reads: bool) {
         let holders = self.0.entry(prefix.into()).or_default();
         let (handovers, is_new) = (most_handovers(holders), !holders.contains_key(&grant.tenant));
         holders.entry(grant.tenant).or_insert(Terms { handovers, ..Terms::default() }).note(grant);
@@ -100,39 +88,14 @@ impl Prefixes {
                 && (grant.is_or_inherits(tenant) || is_new && grant.overwrites())
         };
         // An heir that only reads is a guest. As the last holder, it would keep the prefix open to newcomers.
-        // A revoked entry does not say whether it could write.
-        let takes_over = grant.is_valid() && holders[&grant.tenant].writes;
+        let takes_over =
+            if grant.is_valid() { holders[&grant.tenant].writes } else { is_new && !only_reads };
         if takes_over && holders.iter().any(hands_over) {
             for (_, terms) in
                 holders.iter_mut().filter(|it| it.1.is_present || *it.0 == grant.tenant)
             {
                 terms.handovers = handovers.saturating_add(1);
             }
-        }
-    }
-
-    /// Counts a handover of `prefix` if those that have left it only read beside others, as a support desk does, and
-    /// have heirs among those `given` it. The prefix was open while they were there, and stays so under their new names.
-    fn follow_renamed_guests(&mut self, prefix: &str, given: &[(&Grant, &String)]) {
-        let Some(holders) = self.0.get_mut(prefix) else { return };
-        let (mut heirs, next) = (Vec::new(), most_handovers(holders).saturating_add(1));
-        for (tenant, terms) in last_holders(holders).filter(|(_, it)| !it.is_present) {
-            let is_heir = |(grant, its): &&(&Grant, &String)| {
-                *its == prefix && grant.is_valid() && grant.is_or_inherits(tenant)
-            };
-            let is_guest = terms.seen == Seen::Reading && !terms.is_exclusive;
-            if !is_guest || !given.iter().any(|it| is_heir(&it)) {
-                return;
-            }
-            heirs.extend(given.iter().filter(is_heir).map(|(grant, _)| *grant));
-        }
-        if !heirs.is_empty() {
-            holders.values_mut().filter(|it| it.is_present).for_each(|it| it.handovers = next);
-        }
-        for heir in heirs {
-            let terms = holders.entry(heir.tenant).or_default();
-            terms.handovers = next;
-            terms.note(heir);
         }
     }
 
@@ -188,13 +151,15 @@ impl Prefixes {
                 terms.note(grant);
             }
         }
-        for (_, prefix) in given.iter().filter(|(grant, _)| !grant.inherits.is_empty()) {
-            self.follow_renamed_guests(prefix, &given);
-        }
         given.retain(|(grant, prefix)| !self.would_inherit(grant, prefix));
         given.sort_by_key(|(grant, _)| (!grant.inherits.is_empty(), grant.is_valid()));
+        let having = |right: fn(&Grant) -> bool| {
+            let all = given.iter().filter(|(grant, _)| right(grant));
+            BTreeSet::from_iter(all.map(|(grant, prefix)| (grant.tenant, *prefix)))
+        };
+        let readers = &having(Grant::is_valid) - &having(Grant::may_write);
         for &(grant, prefix) in &given {
-            self.admit(grant, prefix);
+            self.admit(grant, prefix, readers.contains(&(grant.tenant, prefix)));
         }
         self.inherit_within(&given);
         for (grant, prefix) in given.iter().filter(|_| is_sound) {
@@ -209,17 +174,16 @@ impl Prefixes {
     fn would_inherit(&self, grant: &Grant, prefix: &str) -> bool {
         // Those that only read, as a support desk may, keep nothing open for a tenant that has left.
         let has_only_guests = |holders: &&BTreeMap<Tenant, Terms>| {
-            holders.values().all(|it| !it.writes)
-                && last_holders(holders)
-                    .all(|(tenant, it)| it.is_present && *tenant != grant.tenant)
+            holders
+                .iter()
+                .all(|(tenant, it)| it.is_present && !it.writes && *tenant != grant.tenant)
         };
         let mut around =
             beginnings(prefix).filter_map(|it| self.0.get(it)).skip_while(has_only_guests);
         let Some(last) = around.next() else { return false };
         let was_shared_with_it = last.values().all(|it| !it.is_exclusive)
             && around.any(|it| it.contains_key(&grant.tenant));
-        let is_in_use =
-            last.values().any(|it| it.writes) || last_holders(last).all(|(_, it)| it.is_present);
+        let is_in_use = last.values().any(|it| it.writes) || last.values().all(|it| it.is_present);
         let is_heir = last_holders(last).any(|(tenant, _)| grant.is_or_inherits(tenant));
         !(grant.allow_overlap || was_shared_with_it || is_in_use || is_heir)
     }
@@ -321,11 +285,7 @@ impl Grant {
     fn inherited_from(&self, others: &[Self]) -> Option<KeyError> {
         self.prefixes.iter().filter(|it| !it.is_empty()).find_map(|prefix| {
             let holders = || others.iter().filter(|it| it.prefixes.contains(prefix));
-            // Beside a tenant that writes, a reader's old name closes nothing.
-            let is_renamed = |old: &Self| {
-                holders().any(Self::may_write) && holders().any(|it| it.inherits.contains(&old.name))
-            };
-            let last = &holders().find(|it| !it.is_valid() && !is_renamed(it))?.name;
+            let last = &holders().find(|it| !it.is_valid())?.name;
             let message =
                 format!("the prefix `{prefix}` belongs to the revoked or expired key `{last}` (see --inherits)");
             holders().all(|it| it.name != self.name).then_some(KeyError(message))

@@ -144,7 +144,8 @@ impl StagedCopy {
         // A fold that fails does not cancel the copying, whose results serve the next attempt too.
         let (copied, folded) =
             futures::join!(self.copy_segments(tenure, collector, source, foreign), folds);
-        let (folded, outputs) = copied.and(folded)?;
+        copied?;
+        let (folded, outputs) = folded?;
 
         let rename = |object| self.segments.get(&object).map_or(object, Output::id);
         let renamed = |info: SegmentInfo| match self.segments.get(&info.object) {
@@ -163,8 +164,7 @@ impl StagedCopy {
         let contents =
             Contents { segments, ..Contents::created(schema, created_at.unwrap_or(UNDATED)) };
         let hidden = ready(hidden.renamed(|object| Some(rename(object))));
-        let live =
-            Live::open_from(hidden, context, name, (&contents, None), Purpose::Write).await?;
+        let live = Live::open_from(hidden, context, name, &contents, Purpose::Write).await?;
         let size = size.unwrap_or(live.snapshot.size());
         if live.snapshot.size().rows != size.rows {
             return Err(damaged(&paths::prefix(source), "its copy has another number of rows"));

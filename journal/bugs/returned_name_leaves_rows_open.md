@@ -1,0 +1,24 @@
+# A tenant that came back to a prefix which it had handed over was not counted as its holder
+
+- **Status:** partly fixed
+- **Harm:** security
+- **Workaround:** Give its key `--inherits` with the heir's name.
+- **Found by:** an independent tester of the fixes to keys
+- **Test:** `an_heir_that_only_reads_opens_nothing_of_an_old_name_that_came_back_and_left` in `crates/server/src/keys/tests.rs`
+- **Left:** Only lost service: such a tenant gets a 403 once its heir leaves. `an_old_name_that_came_back_beside_its_heir_keeps_the_prefix_when_that_leaves` is expected to fail.
+
+## How it showed
+
+The heir came to only read. The old name was let in again, wrote, and left. A newcomer with no flag then read and deleted its rows. If instead the heir left, the old name got a 403 for its own rows.
+
+## Cause
+
+A name that is let in again keeps its old count of handovers. So its leaving closed nothing, and its presence keeps nothing open.
+
+## Fix
+
+[Readers no longer keep a prefix open once any holder has left](lone_revoked_reader_opens_prefix.md). The test was seen to fail without that. The count itself was left alone, since three changes to it in a row had each opened a hole.
+
+## Cost
+
+That of the other fix.
