@@ -15,7 +15,7 @@ Without a matching origin, only the image could show that the namespace was the 
 
 ## Fix
 
-Three other things show it too: the head says that it was restored from that image, the archive has one of the namespace's segments or entries, or [another namespace vouches for the cluster](damaged_image_lifts_guard_on_keep.md).
+Three other things show it too: the head says that it was restored from that image, the archive has one of the namespace's log entries ([a segment shows nothing](copy_passes_for_lost_namespace.md)), or [another namespace vouches for the cluster](damaged_image_lifts_guard_on_keep.md).
 
 ## What it does not cover
 

@@ -11,9 +11,11 @@
 //! An earlier build's line does not say whose it is, and a new cluster's clients may delete a name too. So there a
 //! deletion counts only in a cluster that [is the original](is_original).
 
+use std::collections::BTreeMap;
+
 use freshet_bucket::Bucket;
 use freshet_model::{Error, Name, refuse};
-use freshet_storage::head::Head;
+use freshet_storage::head::{Generation, Head};
 use futures::{StreamExt, stream};
 
 use crate::archive::Archive;
@@ -94,6 +96,45 @@ impl Succession<'_> {
         Ok(())
     }
 
+    /// Marks the new catalog's carried `lines` that have no origin, if the cluster in `source` succeeds them.
+    ///
+    /// Only a line without an origin can [vouch](is_original) for another. So they all get theirs in the same backup,
+    /// and none does while one of their namespaces cannot be read.
+    pub async fn mark_carried(
+        &self,
+        source: &Bucket,
+        inventory: &Inventory,
+        lines: &mut BTreeMap<Name, Line>,
+    ) {
+        if !self.is_original {
+            return;
+        }
+        let mark = async |(name, line): (&Name, &mut Line)| {
+            let Captured { head, image, .. } = capture(&self.archive.host, source, name).await?;
+            let folder = inventory.get(name).cloned().unwrap_or_default();
+            match self.check((name, &folder), head.as_ref(), image.as_ref()).await {
+                Err(Error::Invalid(_)) => return Ok(()),
+                checked => checked?,
+            }
+            // The namespace may be deleted already, and only a later generation than the mark's shows that.
+            line.head = head.map(|head| HeadMark {
+                origin: head.origin,
+                generation: Generation(head.generation.0.saturating_sub(1)),
+            });
+            Ok::<_, Error>(())
+        };
+        let carried =
+            lines.iter_mut().filter(|(_, it)| it.carried_from.is_some() && it.origin().is_none());
+        let marked = stream::iter(carried).map(mark).buffer_unordered(CONCURRENT_NAMESPACES);
+        if marked.any(async |it| it.is_err()).await {
+            let was_unmarked =
+                |name| self.previous.namespaces.get(name).is_some_and(|it| it.origin().is_none());
+            for (_, line) in lines.iter_mut().filter(|(name, _)| was_unmarked(*name)) {
+                line.head = None;
+            }
+        }
+    }
+
     /// Whether the `head` alone shows that it comes after the one that was backed up.
     pub fn is_same_cluster(&self, name: &Name, head: &Head, exists: bool) -> bool {
         match self.previous.namespaces.get(name).and_then(|line| line.head) {
@@ -103,8 +144,12 @@ impl Succession<'_> {
             }
             // A name that has only ever been created cannot have succeeded anything.
             _ => {
-                let has_ended_one = head.deleted_at.is_some() || head.replacements() > 1;
-                self.is_original && head.restores.is_empty() && has_ended_one
+                let has_ended_one = match head.restores.count() {
+                    0 => head.deleted_at.is_some() || head.replacements() > 1,
+                    // A drill replaces the contents twice, by its restore and by its deletion.
+                    restores => head.replacements() > 2 * restores as u64,
+                };
+                self.is_original && has_ended_one
             }
         }
     }
@@ -121,12 +166,11 @@ impl Succession<'_> {
         if head.restored_from.is_some_and(|it| it == line.image || is_archived(File::Image(it))) {
             return Ok(true);
         }
+        // An entry's id has its head's origin. A segment shows nothing, since copies and branches keep its id.
+        let shares_entry = present.log.iter().any(|it| is_archived(present.entry_file(it)));
         match self.archive.image(name, folder, line.image).await {
             Ok(image) => Ok(image.contents.created_at == present.contents.created_at),
-            // No unrelated namespace has a segment or an entry of the same id.
-            Err(Error::Damaged(_)) if present.files().any(|(file, _)| is_archived(file)) => {
-                Ok(true)
-            }
+            Err(Error::Damaged(_)) if shares_entry => Ok(true),
             Err(Error::Damaged(_)) if self.is_original && line.origin().is_none() => Ok(true),
             Err(Error::Damaged(reason)) => Err(Error::Damaged(format!(
                 "{reason}. Nothing else shows that the cluster has the namespace that was backed up. \

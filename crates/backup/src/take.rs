@@ -115,7 +115,8 @@ pub async fn take(
             return Err(Error::NotFound(name));
         }
 
-        let (namespaces, failures) = lines(previous, selection, results);
+        let (mut namespaces, failures) = lines(previous, selection, results);
+        backup.succession.mark_carried(source, &inventory, &mut namespaces).await;
         let time = unused_time(archive, source.time_of_day()).await?;
         let follows = history.last_time;
         let catalog = Catalog { time, began, follows, source: source.location(), namespaces };

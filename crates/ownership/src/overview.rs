@@ -6,10 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use freshet_bucket::Bucket;
 use freshet_cluster::{FORMAT_6, Incarnation};
+use freshet_host::Host;
 use freshet_model::{Error, Name, Overview};
 use freshet_storage::errors::missing;
 use freshet_storage::head::SavedHead;
+use freshet_storage::lineage::creation;
 use freshet_storage::paths;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -29,9 +32,8 @@ pub(crate) async fn gather(
 ) -> Result<Vec<Result<Overview, Error>>, Error> {
     let bucket = &registry.context.bucket.sparing();
     let read = |name: Name| async move {
-        let saved = SavedHead::read(bucket, &name).await;
-        match saved.and_then(|it| it.ok_or_else(|| missing(&paths::head(&name)))) {
-            Ok(SavedHead { head, .. }) => Ok((Ok(head.overview()), head.owner)),
+        match read_overview(&registry.context.host, bucket, &name).await {
+            Ok((overview, owner)) => Ok((Ok(overview), owner)),
             Err(error @ (Error::Damaged(_) | Error::Unsupported(_))) => Ok((Err(error), None)),
             Err(error) => Err(error),
         }
@@ -67,6 +69,19 @@ pub(crate) async fn gather(
         overviews[place] = overview;
     }
     Ok(overviews)
+}
+
+/// What the bucket says of `name`, and who owns it.
+async fn read_overview(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+) -> Result<(Overview, Option<Incarnation>), Error> {
+    let saved = SavedHead::read(bucket, name).await?;
+    let head = saved.ok_or_else(|| missing(&paths::head(name)))?.head;
+    // After an unfinished copy or restore, a first write is acknowledged while the head still looks deleted.
+    let is_created = head.is_deleted() && creation::exists(host, bucket, name, &head).await?;
+    Ok((if is_created { Overview::default() } else { head.overview() }, head.owner))
 }
 
 async fn ask_owner(

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use freshet_backup::Catalog;
 use freshet_format::envelope;
+use serde_json::json;
 
 use crate::backup_safety::create;
 use crate::backups::{files, start, time_of};
@@ -111,4 +112,72 @@ async fn a_restored_namespace_is_backed_up_though_the_image_that_it_came_from_is
     lose(&folder, "cases", "");
     tool(&new, &scheduled).await.ok();
     tool(&new, &format!("verify --backup {archive}")).await.ok();
+}
+
+#[tokio::test]
+async fn a_new_branch_of_a_template_does_not_pass_for_a_lost_one() {
+    let ((lost, new), folder) = (tokio::join!(start(1), start(1)), Folder::new());
+    let archive = folder.0.path().display();
+    let [template] = create(&lost, ["template"]).await;
+    template.until_indexed(&lost.client(0)).await;
+    let (cases, branch) = (Table::new("cases", 8), json!({"branch_from_namespace": "template"}));
+    cases.write(&lost.client(0), &branch).await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    tool(&lost, &scheduled).await.ok();
+    remove_marks(&folder);
+    lose(&folder, "cases", "image-");
+
+    tool(&new, &format!("restore --from {archive} template")).await.ok();
+    cases.write(&new.client(0), &branch).await;
+    let ran = tool(&new, &scheduled).await.failed("cases: NOT BACKED UP");
+    assert!(!ran.stdout.contains("Removed"), "{ran:?}");
+}
+
+#[tokio::test]
+async fn a_backup_of_one_tenant_after_an_upgrade_leaves_the_others_free_to_delete() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let (client, archive) = (cluster.client(0), folder.0.path().display());
+    let [_, mut before, mut after] = create(&cluster, ["acme-1", "before", "after"]).await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    tool(&cluster, &scheduled).await.ok();
+    remove_marks(&folder);
+    before.delete_namespace(&client).await;
+    tool(&cluster, &format!("{scheduled} --prefix acme-")).await.ok();
+    after.delete_namespace(&client).await;
+    after.upsert(&client, [1], 2).await;
+    let ran = tool(&cluster, &scheduled).await.ok();
+    assert!(ran.stdout.contains("holds 2 ") && ran.stdout.contains("Removed 1 "), "{ran:?}");
+}
+
+#[tokio::test]
+async fn a_backup_of_one_tenant_gives_its_cluster_no_say_over_another_clusters_namespace() {
+    let ((first, second), folder) = (tokio::join!(start(1), start(1)), Folder::new());
+    let (client, archive) = (second.client(0), folder.0.path().display());
+    let [_, mut drilled] = create(&first, ["unrelated", "drilled"]).await;
+    create(&second, ["acme-1", "unrelated"]).await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    tool(&first, &scheduled).await.ok();
+    tool(&second, &format!("{scheduled} --prefix acme-")).await.ok();
+    remove_marks(&folder);
+    tool(&second, &format!("restore --from {archive} drilled")).await.ok();
+    drilled.delete_namespace(&client).await;
+    tool(&second, &format!("{scheduled} --prefix acme-")).await.ok();
+    tool(&second, &scheduled).await.failed("2 namespaces failed");
+}
+
+#[tokio::test]
+async fn the_original_cluster_may_restore_before_its_first_backup_after_an_upgrade() {
+    let (cluster, folder) = (start(1).await, Folder::new());
+    let (client, archive) = (cluster.client(0), folder.0.path().display());
+    let [_, mut replaced, mut deleted] = create(&cluster, ["kept", "replaced", "deleted"]).await;
+    let scheduled = format!("backup --to {archive} --keep 0");
+    tool(&cluster, &scheduled).await.ok();
+    remove_marks(&folder);
+    replaced.delete_namespace(&client).await;
+    tool(&cluster, &format!("restore --from {archive} kept --as replaced")).await.ok();
+    deleted.delete_namespace(&client).await;
+    tool(&cluster, &format!("restore --from {archive} deleted")).await.ok();
+    deleted.delete_namespace(&client).await;
+    let ran = tool(&cluster, &scheduled).await.ok();
+    assert!(ran.stdout.contains("holds 2 ") && ran.stdout.contains("Removed 1 "), "{ran:?}");
 }

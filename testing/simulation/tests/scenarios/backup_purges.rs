@@ -258,6 +258,30 @@ fn the_name_of_a_killed_restore_is_listed_for_erasing_during_its_purge_and_after
     );
 }
 
+#[test]
+fn the_name_of_a_killed_restore_is_not_listed_as_deleted_once_a_write_has_created_it() {
+    tell(
+        |_| {},
+        async |client| {
+            purge_a_killed_restore(client).await;
+            super::erasure::await_purge(client, "restored").await;
+            let world = &client.fleet.world;
+            let held = Vec::from_iter(client.fleet.addresses().map(|it| world.hold_creations(it)));
+            // Some owners answer from the log alone, and some wait for the head.
+            client.try_once(0, "restored", upsert(client, [1], 0), ms(3_000)).await;
+            let head = world.storage.read("heads/restored").unwrap();
+            assert!(freshet_storage::head::Head::decode(&head).unwrap().is_deleted());
+            let path = "/v1/namespaces?prefix=restored&include=deleted".into();
+            let entry = client.manage("GET", path, Value::Null).await["namespaces"][0].take();
+            assert_eq!((&entry["id"], &entry["purged_at"]), (&json!("restored"), &Value::Null));
+            assert_ne!(entry["deleted"], true);
+            drop(held);
+            client.perform("restored", upsert(client, [2], 0)).await;
+            client.perform("restored", READ).await;
+        },
+    );
+}
+
 async fn check_that_the_purge_waits(client: &Client) {
     for _ in 0..20 {
         assert_eq!(super::erasure::purge_status(client, "restored").await["is_purging"], true);

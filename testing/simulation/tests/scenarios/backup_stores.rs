@@ -6,9 +6,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_backup::{
-    Archive, Job, Line, Options, Request, Restored, Restorer, Selection, Transfers,
+    Archive, Catalog, Job, Line, Options, Request, Restored, Restorer, Selection, Transfers,
 };
 use freshet_bucket::{Bucket, Listed, MemoryStore, Object, Precondition, Store, StoreError, Tag};
+use freshet_format::envelope;
 use freshet_host::Host;
 use freshet_model::Name;
 use freshet_storage::list::list_all;
@@ -345,6 +346,37 @@ fn no_backup_expires_while_the_store_does_not_show_whose_a_name_is() {
             };
             operator.cluster = operator.front(&operator.cluster, Box::new(fail));
             assert_eq!(expired_despite(&operator, "Unavailable").await, 0);
+        },
+    );
+}
+
+#[test]
+fn a_namespace_that_the_first_backup_after_an_upgrade_could_not_read_may_be_replaced() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            client.perform("other", upsert(client, [1], 0)).await;
+            let mut operator = Operator::new(client);
+            operator.back_up().await;
+            // An earlier build's lines do not say what head they were taken from.
+            let archive = &operator.archive.bucket;
+            let key = &list_all(archive, "catalogs/").await.unwrap()[0].key;
+            let body = archive.get(key).await.unwrap().unwrap().body;
+            let text = serde_json::to_string(&envelope::decode::<Catalog>(&body).unwrap()).unwrap();
+            let old: Catalog = serde_json::from_str(&text.replace("\"head\"", "\"_\"")).unwrap();
+            archive.put(key, envelope::encode(&old)).await.unwrap();
+
+            let fail = |_, key: &str, _| {
+                let outage = key.contains(NAME).then(|| StoreError::Failed("outage".into()));
+                async { outage.map_or(Ok(()), Err) }.boxed()
+            };
+            operator.cluster = operator.front(&operator.cluster, Box::new(fail));
+            assert_eq!(expired_despite(&operator, "Unavailable").await, 0);
+            client.perform(NAME, Operation::Delete).await;
+            client.perform(NAME, upsert(client, [1], 0)).await;
+            operator.cluster = client.fleet.world.bucket(0, &operator.host);
+            assert_eq!(operator.back_up().await.len(), 2);
         },
     );
 }
