@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 675: 21 open, 27 partly fixed, 626 fixed, 1 refuted.
+There are 684: 22 open, 28 partly fixed, 633 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -24,7 +24,9 @@ There are 675: 21 open, 27 partly fixed, 626 fixed, 1 refuted.
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries while it reaches no peer |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
 | [failing_key_version_is_missed](failing_key_version_is_missed.md) | partly fixed | security | A disabled version of a key was missed if the store answered with a 5xx |
+| [heirs_second_key_is_no_handover](heirs_second_key_is_no_handover.md) | partly fixed | security | A tenant's old name can reach its heir's rows, if the heir changed keys before the handover |
 | [purge_is_blind](purge_is_blind.md) | partly fixed | security | A purge is said to be done beside copies that Freshet cannot see |
+| [returned_name_leaves_rows_open](returned_name_leaves_rows_open.md) | partly fixed | security | A tenant that came back to a prefix which it had handed over was not counted as its holder |
 | [fanout_kills_all](fanout_kills_all.md) | open | crash or hang | A query across namespaces that could crash a node would crash them all |
 | [insisting_client_kills](insisting_client_kills.md) | partly fixed | crash or hang | A client that never stops resending a deadly request keeps killing nodes |
 | [late_resend_kills_third](late_resend_kills_third.md) | partly fixed | crash or hang | A deadly request can kill a third node if its first resend comes late |
@@ -35,7 +37,7 @@ There are 675: 21 open, 27 partly fixed, 626 fixed, 1 refuted.
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [new_keys_refused_after_revoked_deletion](new_keys_refused_after_revoked_deletion.md) | open | lost service | For a day after a deletion under a revoked key, the name refuses new keys that have no count |
 | [old_canary_shuts_sound_namespace](old_canary_shuts_sound_namespace.md) | open | lost service | A canary under a disabled version of a key shuts the key's newer namespaces |
-| [renamed_desk_shuts_out_new_tenants](renamed_desk_shuts_out_new_tenants.md) | partly fixed | lost service | After a key that only reads was renamed, new tenants within its prefix got a 403 |
+| [renamed_desk_shuts_out_new_tenants](renamed_desk_shuts_out_new_tenants.md) | open | lost service | After a key that only reads is renamed, new tenants within its prefix get a 403 |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
@@ -71,6 +73,7 @@ There are 675: 21 open, 27 partly fixed, 626 fixed, 1 refuted.
 | [condition_of_another_kind](condition_of_another_kind.md) | fixed | lost data | A condition of the wrong kind was ignored |
 | [copy_deletes_our_entries](copy_deletes_our_entries.md) | fixed | lost data | The deleted head and floor of an unadopted copy got our entries collected |
 | [copy_lost_in_upgrade](copy_lost_in_upgrade.md) | fixed | lost data | During an upgrade, deleting the source of a copy could lose both |
+| [copy_passes_for_lost_namespace](copy_passes_for_lost_namespace.md) | fixed | lost data | A new copy of a template passed for a lost namespace |
 | [damaged_catalog_drops_namespaces](damaged_catalog_drops_namespaces.md) | fixed | lost data | After one damaged catalog, a partial backup destroyed the other namespaces' backups |
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
 | [damaged_image_lifts_guard_on_keep](damaged_image_lifts_guard_on_keep.md) | fixed | lost data | A damaged image let a new cluster's `--keep` remove the sound backups |
@@ -236,6 +239,7 @@ There are 675: 21 open, 27 partly fixed, 626 fixed, 1 refuted.
 | [lifted_hold_gets_500](lifted_hold_gets_500.md) | fixed | wrong answer | Lifting the hold of a damaged or revoked namespace worked, but got a 500 |
 | [listing_leaves_its_prefix](listing_leaves_its_prefix.md) | fixed | wrong answer | On SeaweedFS 4.18, a listing that started before its prefix gave keys without it |
 | [listing_stops_silently](listing_stops_silently.md) | fixed | wrong answer | A listing stopped at ten million keys as if it were whole |
+| [live_namespace_is_listed_as_deleted](live_namespace_is_listed_as_deleted.md) | fixed | wrong answer | A namespace that had just been created was listed as deleted |
 | [long_decomposed_word_is_lost](long_decomposed_word_is_lost.md) | fixed | wrong answer | A long word in NFD was never indexed |
 | [long_integers_tie](long_integers_tie.md) | fixed | wrong answer | A score could not tell apart integers above 2^53 that round to one float |
 | [long_number](long_number.md) | fixed | wrong answer | The number 1, spelled with 700,000 zeros and an exponent, was stored as 0 |
@@ -269,6 +273,7 @@ There are 675: 21 open, 27 partly fixed, 626 fixed, 1 refuted.
 | [possessive_of_initials](possessive_of_initials.md) | fixed | wrong answer | Under the legal tokenizer, the phrases `the US's` and `the U.S.'s` do not find each other |
 | [prefix_longer_than_stem](prefix_longer_than_stem.md) | fixed | wrong answer | Under stemming, a prefix that was longer than the stem found nothing |
 | [probe_ends_too_soon](probe_ends_too_soon.md) | fixed | wrong answer | A follower took a false 404, or a lost entry beside an old floor, for the end of the log |
+| [range_with_odd_name_is_lost](range_with_odd_name_is_lost.md) | fixed | wrong answer | A Parquet import lost a range whose name was a number, or a column's |
 | [readings_stop_silently](readings_stop_silently.md) | fixed | wrong answer | Under `legal`, spaced initials are not found after very many others |
 | [refused_copy_revives_source](refused_copy_revives_source.md) | fixed | wrong answer | After a refused copy, another one got the rows of a deleted source |
 | [resend_after_lost_reply](resend_after_lost_reply.md) | fixed | wrong answer | One lost reply let an official SDK's resend bring a deleted row back |
@@ -414,6 +419,7 @@ There are 675: 21 open, 27 partly fixed, 626 fixed, 1 refuted.
 | [backup_name_too_long](backup_name_too_long.md) | fixed | lost service | A name of 128 capitals failed every backup to a folder |
 | [backup_rewrites_one_canary](backup_rewrites_one_canary.md) | fixed | lost service | A backup rewrote one object for each namespace |
 | [blank_page_is_damage](blank_page_is_damage.md) | fixed | lost service | A proxy's blank page passed for a damaged object, so a sound namespace answered 500 for a while |
+| [blank_row_in_partition_stops_import](blank_row_in_partition_stops_import.md) | fixed | lost service | A row of empty cells stopped an import in a partition's folder |
 | [bursts_of_copies](bursts_of_copies.md) | fixed | lost service | Hundreds of branches of one source took over a minute, and many got a 503 |
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |
@@ -584,6 +590,7 @@ There are 675: 21 open, 27 partly fixed, 626 fixed, 1 refuted.
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
 | [deposed_claimant_raises_alert](deposed_claimant_raises_alert.md) | fixed | broken promise | A node that is deposed while it opens a namespace can report it as damaged |
 | [digests_pile_up](digests_pile_up.md) | fixed | broken promise | Every brief namespace left an object under `digests/` for a day |
+| [dropped_partition_column_stays_in_schema](dropped_partition_column_stays_in_schema.md) | fixed | broken promise | A dropped column stayed in the schema if both a folder and a file had it |
 | [erase_again_forgets_killed_restore](erase_again_forgets_killed_restore.md) | fixed | broken promise | A second `erase` passed over a killed restore whose purge was running |
 | [erase_misses_abandoned_copy](erase_misses_abandoned_copy.md) | fixed | broken promise | `freshet erase` missed the destination of an abandoned copy |
 | [erase_misses_deleted_branch](erase_misses_deleted_branch.md) | fixed | broken promise | `freshet erase` did not name a deleted branch that still had the rows |
@@ -631,6 +638,7 @@ There are 675: 21 open, 27 partly fixed, 626 fixed, 1 refuted.
 | [outage_waits_for_a_change](outage_waits_for_a_change.md) | fixed | broken promise | In an outage of the bucket, reads waited 10 s for a change that was under way when it began |
 | [outage_waits_for_a_peer](outage_waits_for_a_peer.md) | fixed | broken promise | In an outage of the bucket, requests waited for seconds if their owner was silent too |
 | [pins_pass_their_limit](pins_pass_their_limit.md) | fixed | broken promise | Pins that came together all passed a key's limit |
+| [prefix_backup_after_upgrade_stops_keep](prefix_backup_after_upgrade_stops_keep.md) | fixed | broken promise | After an upgrade, one tenant's backup stopped those of another's rebuilt namespace |
 | [probe_slowed_by_a_gap](probe_slowed_by_a_gap.md) | fixed | broken promise | A follower's probe took four or more round trips beside a gap between entries in flight |
 | [probes_stay](probes_stay.md) | fixed | broken promise | A killed process left an object under `probes/` for good |
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
@@ -649,6 +657,7 @@ There are 675: 21 open, 27 partly fixed, 626 fixed, 1 refuted.
 | [removed_hold_blocks_erasure](removed_hold_blocks_erasure.md) | fixed | broken promise | After a hold was removed by hand, its source's purge never ended |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
 | [restart_ends_wait_for_restores_put](restart_ends_wait_for_restores_put.md) | fixed | broken promise | A restart in good order ended a purge's wait for a killed restore's PUT |
+| [restore_after_upgrade_stops_backups](restore_after_upgrade_stops_backups.md) | fixed | broken promise | A restore between an upgrade and the first backup stopped that name's backups |
 | [restores_late_put_outlives_purge](restores_late_put_outlives_purge.md) | fixed | broken promise | A purge gave a restore's late PUT no time to land, if that restore had been finished |
 | [restores_resent_put_outlives_purge](restores_resent_put_outlives_purge.md) | fixed | broken promise | A purge gave no time to a PUT that a restore had sent again |
 | [revoked_hold_cannot_be_lifted](revoked_hold_cannot_be_lifted.md) | fixed | broken promise | A legal hold could not be lifted once its key was revoked |
