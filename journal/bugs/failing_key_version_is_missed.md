@@ -1,4 +1,4 @@
-# A disabled version of a key was missed if the store answered with a 5xx
+# A disabled version of a key is missed if its reads hang, and blocks deletion if they get a 5xx
 
 - **Status:** partly fixed
 - **Harm:** security

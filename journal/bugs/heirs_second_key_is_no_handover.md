@@ -1,11 +1,11 @@
-# A tenant's old name can reach its heir's rows, if the heir changed keys before the handover
+# A tenant's old name can reach its heir's rows, if the inheriting entry is deleted before the handover
 
 - **Status:** partly fixed
 - **Harm:** security
-- **Workaround:** Give each of the heir's keys `--inherits` until the old tenant's are revoked.
+- **Workaround:** Delete no entry that has `inherits` until the old tenant's keys are revoked.
 - **Found by:** an independent tester of the fixes to keys
-- **Test:** `the_old_name_does_not_reach_an_heir_whose_first_key_no_node_saw_in_force` in `crates/server/src/keys/tests.rs`
-- **Left:** The old name still gets in if the heir's inheriting key was revoked while the old tenant had a key. `the_old_name_does_not_reach_an_heir_that_changed_its_key_before_the_handover` is expected to fail.
+- **Test:** `an_heirs_revoked_entry_still_says_whom_it_inherits_from` and `the_old_name_does_not_reach_an_heir_whose_first_key_no_node_saw_in_force` in `crates/server/src/keys/tests.rs`
+- **Left:** The old name still gets in if the heir's inheriting entry was deleted from the file while the old tenant had a key. `the_old_name_does_not_reach_an_heir_that_changed_its_key_before_the_handover` is expected to fail.
 
 ## How it showed
 
@@ -13,11 +13,13 @@ An heir's first key had `--inherits`, and its second did not. The heir wrote, an
 
 ## Cause
 
-A handover is counted only if the old tenant has left while an entry that inherits from it is new or in force.
+A handover was counted only if the old tenant has left while an entry that inherits from it is new or in force.
 
 ## Fix
 
-The tester's first way came with [a fix that counted no revoked entry](lone_revoked_reader_opens_prefix.md#what-failed), which was undone. No fix was tried for what is left: the stored claims do not say who meant to inherit, and those two look like tenants that shared the prefix.
+A revoked entry now says whom its tenant inherits from, too. The first test was seen to fail without that.
+
+The tester's first way came with [a fix that counted no revoked entry](lone_revoked_reader_opens_prefix.md#what-failed), which was undone. What is left needs a new stored format: neither the file nor the claims then say who meant to inherit, and the two look like tenants that shared the prefix.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# A tenant that came back to a prefix which it had handed over was not counted as its holder
+# A tenant that comes back to a prefix which it had handed over gets a 403 once its heir leaves
 
 - **Status:** partly fixed
 - **Harm:** security

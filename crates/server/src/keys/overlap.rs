@@ -77,7 +77,8 @@ impl Prefixes {
 
     /// Makes the tenant of `grant` a holder of `prefix`, and counts a handover if it inherits from the latest.
     /// A revoked entry does not say whether it could write, but its tenant's other keys may show that it `only_reads`.
-    fn admit(&mut self, grant: &Grant, prefix: &str, only_reads: bool) {
+    /// It does still say whom it inherits from, so any of the tenant's `entries` for the prefix will do.
+    fn admit(&mut self, grant: &Grant, prefix: &str, only_reads: bool, entries: &[&Grant]) {
         let holders = self.0.entry(prefix.into()).or_default();
         let (handovers, is_new) = (most_handovers(holders), !holders.contains_key(&grant.tenant));
         holders.entry(grant.tenant).or_insert(Terms { handovers, ..Terms::default() }).note(grant);
@@ -85,7 +86,8 @@ impl Prefixes {
             let has_left = terms.handovers == handovers && !terms.is_present;
             has_left
                 && tenant != &grant.tenant
-                && (grant.is_or_inherits(tenant) || is_new && grant.overwrites())
+                && (entries.iter().any(|it| it.is_or_inherits(tenant))
+                    || is_new && grant.overwrites())
         };
         // An heir that only reads is a guest. As the last holder, it would keep the prefix open to newcomers.
         let takes_over =
@@ -158,8 +160,13 @@ impl Prefixes {
             BTreeSet::from_iter(all.map(|(grant, prefix)| (grant.tenant, *prefix)))
         };
         let readers = &having(Grant::is_valid) - &having(Grant::may_write);
+        let mut entries = BTreeMap::<_, Vec<&Grant>>::new();
         for &(grant, prefix) in &given {
-            self.admit(grant, prefix, readers.contains(&(grant.tenant, prefix)));
+            entries.entry((grant.tenant, prefix)).or_default().push(grant);
+        }
+        for &(grant, prefix) in &given {
+            let holder = (grant.tenant, prefix);
+            self.admit(grant, prefix, readers.contains(&holder), &entries[&holder]);
         }
         self.inherit_within(&given);
         for (grant, prefix) in given.iter().filter(|_| is_sound) {

@@ -540,6 +540,44 @@ fn an_old_name_that_came_back_beside_its_heir_keeps_the_prefix_when_that_leaves(
 }
 
 #[test]
+#[should_panic(expected = "known bug renamed_desk_shuts_out_new_tenants")]
+fn a_renamed_reader_keeps_no_further_key_from_a_prefix_whose_tenant_is_there() {
+    let reader = |name| grant_to(name, Access::Read, "a.");
+    let text = grant_to("acme", Access::Write, "a.").entry_for("acme")
+        + &reader("desk").entry_for("desk")
+        + &reader("support").inheriting(vec!["desk".into()]).entry_for("support");
+    let text = revoked(&text, "desk");
+    assert!(reader("auditor").check_apart_from(&revoked(&text, "acme")).is_err());
+    let is_allowed = reader("auditor").check_apart_from(&text).is_ok();
+    assert!(is_allowed, "known bug renamed_desk_shuts_out_new_tenants");
+}
+
+#[test]
+fn an_heir_that_no_node_saw_in_force_can_come_back_or_pass_the_prefix_on() {
+    let heir = |name, of: &str| grant_to(name, Access::Write, "a.").inheriting(vec![of.into()]);
+    let old = grant_to("old", Access::Write, "a.");
+    for next in [heir("second", "old"), heir("third", "second")] {
+        let keys = Keys::new(None, None).unwrap();
+        assert!(last_reaches(&keys, &[&old], "a.1"));
+        assert!(keys.load(&revoked(&heir("second", "old").entry_for("key"), "key")).is_empty());
+        assert!(last_reaches(&keys, &[&next], "a.1"));
+        assert!(!last_reaches(&keys, &[&old], "a.1"));
+    }
+}
+
+#[test]
+fn an_heirs_revoked_entry_still_says_whom_it_inherits_from() {
+    let (old, heir) = (grant_to("old", Access::Write, "a."), grant_to("heir", Access::Write, "a."));
+    let rotated = revoked(&entry_of_heir(), "first") + &heir.entry_for("second");
+    let keys = with_heir(&[
+        old.entry_for("old") + &entry_of_heir(),
+        old.entry_for("old") + &rotated,
+        revoked(&old.entry_for("old"), "old") + &rotated,
+    ]);
+    assert!(!last_reaches(&keys, &[&old], "a.1"));
+}
+
+#[test]
 fn heirs_keep_an_inherited_inner_prefix_through_rotations_and_handovers() {
     let writer = |name, prefix| Grant::new(name, Access::Write, prefixes(&[prefix])).unwrap();
     let heir = |name, of: &str| writer(name, "a.").inheriting(vec![of.into()]);
