@@ -478,3 +478,42 @@ Two checkers of promises, which are not in the repository, were adapted to run o
 | `mixed_judge.py` a query by prefix leaves holds out | It must omit a copy that was made with `read_only` and never lifted. It may show or omit any other read-only copy or restore that was never written | The old judge is now wrong about holds, but this is **looser** than needed. A plain copy that was locked later, and a restore of a namespace that was merely read-only, had to be shown and are still promised that. Nor must it omit a hold that was inherited, restored or locked again, or a locked branch that was never written. To mend it, track [what a hold is](../docs/api/across-namespaces.md) for each version, and allow one answer |
 | `mixed_clients.py` restores that match nothing | A refused `--rekey` is dropped, and "the backup does not hold" ends the retries | As strict: the judge still expects the new key, and that the name was absent during the backup. So either refusal fails if it is untrue |
 | `mixed.py` imports, and the prefix of lost log copies | It imports from its own folder, and takes the prefix from the names in use | As strict: the prefix is still `m-` |
+
+## Since `3a645bc3`
+
+Someone who wrote none of these read each, up to `d6fe70e6`, and ran none. No merge has changes of its own. No test that `3a645bc3` had was removed or renamed.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `c0073efc` run the parts in real time after those that only compute | Real processes start once the simulation, planted bugs, model and lints have ended. The simulation's tests and their run with sponsors form a new part. No part is reniced | Every test and seed still runs, with the same flags, limits and sponsors. The scenarios with sponsors get more threads, and are skipped if that part has already failed. But it is **looser** in effect, and the old order was not wrong. Its load stalled nodes as no test does on purpose, and [found a bug](bugs/wide_rows_outlast_their_job.md) that shows only on a busy machine. To mend it, also run those parts under load, outside CI |
+| `0ee83bda` expect a replaced node to be held against a harmless resend | A test that passed is now an expected failure | **Looser**, on purpose, and the test was not wrong: [its fix was undone](bugs/late_resend_kills_third.md#fix), since it caused a worse bug. Its steps are the same, and only its last check may fail. Only a new fix can mend it |
+| `132c4b47` wait for the 424 before deleting under a failing version | The one deletion follows the first 424, where it followed the warning | Stricter for the 424, but **looser** in timing: no deletion is sent between the warning and the 424. The old test asked too much, since a 503 is allowed there. To mend it, also delete from the warning on, with a key and resends |
+| `5028ff67` give the deletions of large backlogs a key, and resend them | Three deletions carry a key, and are sent once more | The old test was wrong: a resend with no header rightly got a 404. Stricter for the resend, with the same limits on memory. Slightly **looser** too, since none of the three now deletes without a key. To mend it, leave one without, and allow a 404 only after an attempt in doubt |
+| `c499441a` notice a source's first life between a copy's attempts too | The oracle also looks for that life during the pauses | **Looser**, slightly, and the old oracle was wrong, as for `e19f4ab3`: an abandoned attempt can still copy a life that begins and ends in a pause. The excuse also holds if every earlier attempt was refused, which is more than needed. The commit names no seed |
+| `9be16450` pause the owner only once its namespace is at home | Two tests first wait until the preferred node owns the namespace | As strict in its checks, and it needs the return home too. By reading, the old test was wrong: it could pause a node that had just handed over, and then require a probe. A stall after the new wait can still do that |
+| `dc385ed4` take out two new tests whose staging never worked (not marked) | Two failing tests that `bd8e70f5` had added are removed | **Looser** for a time. One never reached its check. The other was right, and had met [a real bug](bugs/purge_status_ends_in_404.md). `6ee7fe95` and `9efac7c9` replace them. The restart now has one node, where it had several, but its late upload really lands |
+| `b6372151` a killed restore's purge ends with a date, not a 404 | The story needs `purged_at`, within the same two minutes | Stricter, and the old test was wrong: `9efac7c9` had taken that bug for the rule |
+| `e1f75b20` notice a key's version that fails slowly (not marked) | Two tests share their staging. Another gains a case | As strict, and stricter for the case. In one, the store has its usual latency during the revocation, where it had 2-10 ms |
+| `3ac1ec6d`, `90efbc8f` (not marked) | Two expected failures must pass. The simulated store can fail or hang an object's reads | Stricter: the steps are the same. The store draws no dice for this unless a story asks for it |
+| `d4b2cdf2` (`planted.patch`) | `copy-each-row` follows the code | As strict: it makes the same copy. No bug is removed, and the patch still applies |
+| `618b8672` (`caught.toml`) | 52 seeds are refreshed | As strict: the bugs are the same, and these seeds are only tried first |
+| `f3b0ea06`, `abf74411` (not marked) | Scenarios moved to `backup_purges.rs` and `acquittals.rs` | As strict: only imports and visibility changed, and both modules are listed |
+| `d38411db`, `9da879a5`, `bd8e70f5`, `9efac7c9`, `2068d94e`, `6ee7fe95`, `91438ce5`, `dc4fc969`, `e4909c81`, `a320d32f`, `7854afc6`, `c5e60fb1` (not marked) | They add tests, of which some are expected to fail, and one Parquet file. Two helpers are more visible | No existing check changed |
+
+Another read the later ones, up to `0050471a`.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `233436d7` run the parts in real time beside those that compute again | It undoes `c0073efc` | Stricter. `scripts/test` is just as it was at `80f4a816` |
+| `94407f45` keep one deletion without a key, and excuse a copy only after an attempt in doubt | One deletion has no key again. It may get a 404 only after a 503, and the namespace must then be gone. The oracle watches a pause only after an attempt in doubt | Stricter for the oracle. As strict for the deletion: it gives up the keyed resend, which two other tests still check. Both are the mends that were asked for |
+| `16d4c112` delete from the warning on, and require answers under a failing version | The deletion follows the warning, with a key and resends. Slow failures must end in a 424. Throttled queries must succeed within three tries | Stricter, except that the deletion may take several tries, and its test no longer waits for a 424. Only the check of throttled queries outlived `4f40190a` |
+| `4f40190a` undo two fixes to keys (not marked): failing versions | The deletion on real processes and four stories become expected failures. Two of those are split from halves that still pass. Slow failures need no 424. The deletion under reads that hang must now pass | **Looser**, on purpose, and the tests were not wrong: [their fix was undone](bugs/failing_key_version_is_missed.md#what-failed). `customer_keys.rs` is as it was at `80f4a816`. The stories keep their steps, but stop at the known failure, so their later checks do not run. The deletion under reads that hang passes while the hang goes unnoticed. No test holds the harms for which the fix was undone |
+| `4f40190a` (not marked): tenants' prefixes | The renaming of a reader is an expected failure again. Four tests are removed, one is renamed and four are added | **Looser**. [That fix was undone too](bugs/renamed_desk_shuts_out_new_tenants.md#why-it-is-not-fixed), and the first test is as it was at `80f4a816`. Two removed tests only varied that bug. The third was the only one of `freshet key` refusing a further reader, which is still open. By reading, the fourth would still pass, and it checked that an heir that no node saw in force can pass the prefix on. To mend it, bring both back, the third as an expected failure |
+| `2ffd614b`, `dcf466f3` (not marked) | They add tests, and one Parquet file with its recipe | No existing check changed |
+| `89c7be3e`, `0050471a` (not marked) | Lists of promises and bugs, and the changelog | No test changed, and no promise was reworded |
+| `0ee83bda` | The story of a replaced node and a harmless resend is an expected failure | **Looser**, on purpose, as judged above. It is the only test that passed and is now expected to fail |
+| `5028ff67`, `94407f45` | Of three deletions of large backlogs, two have a key and are resent. The third may get a 404 after a 503 | Slightly **looser**, and the old tests were wrong. The two that resend a write afterwards no longer delete without a key. Stricter for the resends, and for the check that the third is gone |
+| `c499441a`, `94407f45` | The oracle looks for a source's first life in the pauses after an attempt in doubt | Slightly **looser**, and the old oracle was wrong. The excuse no longer holds if every earlier attempt was refused. The commit names seed 1799528319400 |
+| `9be16450` | Two tests wait until the namespace is at home | As strict |
+
+Two of the deleted tests of keys have since been put back. Three new tests of backups became expected failures when their fixes were undone, with the same steps. Nobody else has read that.

@@ -105,6 +105,37 @@ Some thousands of fresh seeds of an optimised simulation of `1bd9b7dc` ran for a
 Leads that nobody followed: 17 purges were unfinished after 200 s of faults; with a slow clock, an `as_of` 4 s ahead got a 400; a writer that inherits from a mere reader may get a departed writer's rows;
 a backup that is killed between a rename and its sync may leave a file that the next run trusts.
 
+## Testers of `80f4a816`, and of the fixes after it
+
+| Tester of | Finds | What held |
+|---|---|---|
+| Records of requests | Two | No acknowledged write was lost, and no read was stale |
+| The operator's tools | Six, of which one lost data | Buckets, exports and backups of earlier releases; rolling upgrades from `f7ab0146` and `e61725e3` under faults (seeds 801, 802); 85 killed backups |
+| Clients and imports | Six | 9,000 queries against `f7ab0146`, and 11,800 calls of the Python SDKs. The TypeScript SDK was not used |
+| The fixes to backups and purges | Four, of which two came from them | 24 schedules after an upgrade, and 44 restores of `f7ab0146` |
+| The fixes to keys | Six, of which five came from them. The three fixes were undone | Namespaces that were deleted while falsely shut came back whole |
+| The fixes to search and imports | Three | 23,700 queries of wide and sparse rows, and 844 imports |
+| The second fixes to backups | Four, of which three came from them. Two fixes were undone | `include=deleted` after killed restores |
+| The second fixes to keys and imports | Four, of which three came from them | 800 random histories of keys |
+
+Nobody attacked what was mended after `0050471a`. Every round of testers found bugs in the fixes before it, above all in the handovers of prefixes and in `--keep` against an earlier build's archive.
+Both guess at a past that was never stored, so each new rule has a counterpart that looks the same.
+
+| Seeds | Build | Result |
+|---|---|---|
+| 940001, 940003, 940008, 940014, 940018, 940019 | `80f4a816` | held |
+| 940002; 940013 | `80f4a816` | failed: `new_keys_refused_after_revoked_deletion`; the checker did not know that a name can be a vector only eight times |
+| 950001-950003 | with the first fixes | held |
+| 6,900 fresh seeds of the simulation | `80f4a816` | 1799528319400 failed, by [the oracle for copies](changed-tests.md#since-3a645bc3) |
+| 5,000 fresh seeds | `0050471a` | held |
+
+CI failed once on `80f4a816`, in `a_follower_answers_while_the_owner_is_paused_under_a_lease`. Pausing one node for up to 3 s during the setup gave the same failure in 7 of 160 runs, always if that was the preferred node:
+the test took a stand-in for the owner, and the real owner for a follower. It now waits until the namespace is at home, and 128 runs that paused that node had no such failure. In 27 of them, the pause gave a write with no key its documented 503.
+Any test of real processes can fail in that way if the machine stalls a node for half a second.
+
+Leads that nobody followed: a link to a file in `m=14/` gets no `m`; under `--flatten`, a folder fills a null struct's field; a tenant that inherited with a read key may later write without `--inherits`;
+`--keep` does not notice damaged segments of a carried namespace; one backup met the lock of a killed one.
+
 ## What the fixes cost the headline
 
 `freshet bench headline` with default settings, alternately with `f7ab0146`, on 32 cores of an AMD EPYC whose host had other tenants. Times are in ms, and 20,000 queries a second were offered.
@@ -142,8 +173,15 @@ Each bug's file has its own cost.
 | | `3a645bc3` | 19,999 | 0 | 2.9 | 9.1 | 582 | 0 | 15.7 |
 | 3 | `f7ab0146` | 20,021 | 0 | 2.7 | 7.4 | 260 | 0 | 14.7 |
 | | `3a645bc3` | 20,011 | 0 | 3.1 | 13.6 | 606 | 0 | 15.9 |
+| 1 | `f7ab0146` | 20,011 | 0 | 3.0 | 10.8 | 274 | 0 | 15.4 |
+| | `89c7be3e` | 20,013 | 0 | 2.8 | 7.5 | 590 | 0 | 14.6 |
+| 2 | `f7ab0146` | 19,987 | 0 | 2.7 | 7.1 | 260 | 0 | 14.1 |
+| | `89c7be3e` | 20,016 | 0 | 2.7 | 7.3 | 582 | 0 | 14.2 |
+| 3 | `f7ab0146` | 20,024 | 0 | 2.6 | 6.9 | 258 | 0 | 14.0 |
+| | `89c7be3e` | 19,973 | 0 | 2.6 | 7.2 | 582 | 0 | 13.9 |
 
+`89c7be3e` had a quiet host, and so had the last two runs of `f7ab0146` beside it, whose p99 was 3-5% lower.
 `3a645bc3` was slower in all three pairs, and took about 7% more cores. It also waited longer for the host in each.
-Only its second pair and the last two with `e7ae37e8` had a quiet host. In the others, noise decides the queries.
+Of the earlier runs, only its second pair and the last two with `e7ae37e8` had a quiet host. In the others, noise decides the queries.
 `e7ae37e8` is the first whose writes [wait for the floor](bugs/lost_last_entry.md), which doubles their time: the median went from 223 ms to 446.
 The missed writes were the benchmark's own repeats with neither a key nor a count, which get a 409. It now sends a count.

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 684: 22 open, 28 partly fixed, 633 fixed, 1 refuted.
+There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -23,10 +23,10 @@ There are 684: 22 open, 28 partly fixed, 633 fixed, 1 refuted.
 | [resent_write_is_never_counted](resent_write_is_never_counted.md) | open | wrong answer | A write whose resend alone is answered counts no bytes in the usage |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries while it reaches no peer |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
-| [failing_key_version_is_missed](failing_key_version_is_missed.md) | partly fixed | security | A disabled version of a key was missed if the store answered with a 5xx |
-| [heirs_second_key_is_no_handover](heirs_second_key_is_no_handover.md) | partly fixed | security | A tenant's old name can reach its heir's rows, if the heir changed keys before the handover |
+| [failing_key_version_is_missed](failing_key_version_is_missed.md) | partly fixed | security | A disabled version of a key is missed if its reads hang, and blocks deletion if they get a 5xx |
+| [heirs_second_key_is_no_handover](heirs_second_key_is_no_handover.md) | partly fixed | security | A tenant's old name can reach its heir's rows, if the inheriting entry is deleted before the handover |
 | [purge_is_blind](purge_is_blind.md) | partly fixed | security | A purge is said to be done beside copies that Freshet cannot see |
-| [returned_name_leaves_rows_open](returned_name_leaves_rows_open.md) | partly fixed | security | A tenant that came back to a prefix which it had handed over was not counted as its holder |
+| [returned_name_leaves_rows_open](returned_name_leaves_rows_open.md) | partly fixed | security | A tenant that comes back to a prefix which it had handed over gets a 403 once its heir leaves |
 | [fanout_kills_all](fanout_kills_all.md) | open | crash or hang | A query across namespaces that could crash a node would crash them all |
 | [insisting_client_kills](insisting_client_kills.md) | partly fixed | crash or hang | A client that never stops resending a deadly request keeps killing nodes |
 | [late_resend_kills_third](late_resend_kills_third.md) | partly fixed | crash or hang | A deadly request can kill a third node if its first resend comes late |
@@ -50,11 +50,13 @@ There are 684: 22 open, 28 partly fixed, 633 fixed, 1 refuted.
 | [limits_overshot](limits_overshot.md) | partly fixed | broken promise | Limits on namespaces can be overshot |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
+| [prefix_backup_after_upgrade_stops_keep](prefix_backup_after_upgrade_stops_keep.md) | open | broken promise | If the first backup after an upgrade leaves a namespace out, deleting that can stop its backups |
 | [purge_done_before_late_put](purge_done_before_late_put.md) | partly fixed | broken promise | A PUT that timed out can land after a purge is done |
 | [purges_take_longer](purges_take_longer.md) | open | broken promise | The deadline for purging was lengthened, and gained exceptions |
 | [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [restart_slows_a_query](restart_slows_a_query.md) | open | broken promise | With sponsors, a query now and then takes over 90 ms in a rolling restart |
 | [restarts_stop_sweeps](restarts_stop_sweeps.md) | open | broken promise | Nothing is collected while no node lasts for a grace period |
+| [restore_after_upgrade_stops_backups](restore_after_upgrade_stops_backups.md) | open | broken promise | A restore between an upgrade and the first backup can stop that name's backups |
 | [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | open | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
 | [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
 | [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
@@ -169,6 +171,7 @@ There are 684: 22 open, 28 partly fixed, 633 fixed, 1 refuted.
 | [tsv_quotes_swallow_rows](tsv_quotes_swallow_rows.md) | fixed | lost data | Quotation marks in a TSV file swallowed rows |
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
+| [undeleted_drill_passes_for_original](undeleted_drill_passes_for_original.md) | fixed | lost data | An undeletion made a drill's cluster pass for the original |
 | [upgrade_applies_runtime_copy](upgrade_applies_runtime_copy.md) | fixed | lost data | In an upgrade, a new node applied Bun's copy of a write that an old node had applied |
 | [upgraded_node_passes_row_delete_to_old_owner](upgraded_node_passes_row_delete_to_old_owner.md) | fixed | lost data | During an upgrade, a DELETE that named rows still deleted the namespace |
 | [write_ignores_query_string](write_ignores_query_string.md) | fixed | lost data | A write ignored its query string |
@@ -638,7 +641,6 @@ There are 684: 22 open, 28 partly fixed, 633 fixed, 1 refuted.
 | [outage_waits_for_a_change](outage_waits_for_a_change.md) | fixed | broken promise | In an outage of the bucket, reads waited 10 s for a change that was under way when it began |
 | [outage_waits_for_a_peer](outage_waits_for_a_peer.md) | fixed | broken promise | In an outage of the bucket, requests waited for seconds if their owner was silent too |
 | [pins_pass_their_limit](pins_pass_their_limit.md) | fixed | broken promise | Pins that came together all passed a key's limit |
-| [prefix_backup_after_upgrade_stops_keep](prefix_backup_after_upgrade_stops_keep.md) | fixed | broken promise | After an upgrade, one tenant's backup stopped those of another's rebuilt namespace |
 | [probe_slowed_by_a_gap](probe_slowed_by_a_gap.md) | fixed | broken promise | A follower's probe took four or more round trips beside a gap between entries in flight |
 | [probes_stay](probes_stay.md) | fixed | broken promise | A killed process left an object under `probes/` for good |
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
@@ -657,7 +659,6 @@ There are 684: 22 open, 28 partly fixed, 633 fixed, 1 refuted.
 | [removed_hold_blocks_erasure](removed_hold_blocks_erasure.md) | fixed | broken promise | After a hold was removed by hand, its source's purge never ended |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
 | [restart_ends_wait_for_restores_put](restart_ends_wait_for_restores_put.md) | fixed | broken promise | A restart in good order ended a purge's wait for a killed restore's PUT |
-| [restore_after_upgrade_stops_backups](restore_after_upgrade_stops_backups.md) | fixed | broken promise | A restore between an upgrade and the first backup stopped that name's backups |
 | [restores_late_put_outlives_purge](restores_late_put_outlives_purge.md) | fixed | broken promise | A purge gave a restore's late PUT no time to land, if that restore had been finished |
 | [restores_resent_put_outlives_purge](restores_resent_put_outlives_purge.md) | fixed | broken promise | A purge gave no time to a PUT that a restore had sent again |
 | [revoked_hold_cannot_be_lifted](revoked_hold_cannot_be_lifted.md) | fixed | broken promise | A legal hold could not be lifted once its key was revoked |

@@ -20,3 +20,7 @@ That is asked first. The test was seen to fail without that.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+An independent tester found that an empty row was then lost if its folder gave the id, and that one with only dropped cells stopped the import (blank_row_is_judged_too_early). Both were mended, which `a_row_is_blank_if_it_has_only_dropped_cells_and_its_folder_gives_no_id` shows.

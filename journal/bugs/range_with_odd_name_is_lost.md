@@ -20,3 +20,7 @@ It gets the name that pandas gives an uneven index: the number as text, or `__in
 ## Cost
 
 After `set_index(..., drop=False)`, the rows have that further attribute, as they always had for an uneven index.
+
+## Attempts to break it
+
+An independent tester dropped such a column, and its values came back under that other name (dropped_column_returns_as_index_level). A dropped name now drops both, which `a_dropped_column_does_not_come_back_as_the_range_of_its_name` shows.

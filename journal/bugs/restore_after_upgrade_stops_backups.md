@@ -1,9 +1,11 @@
-# A restore between an upgrade and the first backup stopped that name's backups
+# A restore between an upgrade and the first backup can stop that name's backups
 
-- **Status:** fixed
+- **Status:** open
 - **Harm:** broken promise
+- **Workaround:** Back up all namespaces just after the upgrade, before any is deleted or restored.
 - **Found by:** an independent tester of the fixes to backups and purges
 - **Test:** `the_original_cluster_may_restore_before_its_first_backup_after_an_upgrade` in `crates/freshet/tests/cluster/backup_succession.rs`
+- **Left:** All of it. Such a backup exits with 1 and removes nothing.
 
 ## How it showed
 
@@ -13,6 +15,7 @@ f7ab0146 had taken the last backup. After the upgrade, a namespace was deleted a
 
 Against a line without an origin, a head that had ever been restored into could be a drill's, even in a cluster that was shown to be the original.
 
-## Fix
+## What failed
 
-In that cluster it counts if its contents have been replaced more often than its restores and their deletions explain. So a drill still gives no say to a cluster that shares the archive (`a_backup_of_one_tenant_gives_its_cluster_no_say_over_another_clusters_namespace`).
+`2ffd614b` let such a head count if its contents had been replaced more often than its restores and their deletions explain. An independent tester restored, deleted and wrote another cluster's namespace,
+which gives the same count, and `--keep` then removed its only backup (write_after_drill_replaces_backup). It was undone.

@@ -11,11 +11,9 @@
 //! An earlier build's line does not say whose it is, and a new cluster's clients may delete a name too. So there a
 //! deletion counts only in a cluster that [is the original](is_original).
 
-use std::collections::BTreeMap;
-
 use freshet_bucket::Bucket;
 use freshet_model::{Error, Name, refuse};
-use freshet_storage::head::{Generation, Head};
+use freshet_storage::head::Head;
 use futures::{StreamExt, stream};
 
 use crate::archive::Archive;
@@ -36,7 +34,10 @@ pub(crate) async fn is_original(
 ) -> bool {
     let shows_it = async |(name, line): (&Name, &Line)| {
         let Captured { head, image, .. } = capture(&archive.host, source, name).await.ok()?;
-        let is_own = head.is_some_and(|it| it.restored_from.is_none() && it.restores.is_empty());
+        // An undeletion would have hidden an earlier build's restore.
+        let is_own = head.is_some_and(|it| {
+            it.restored_from.is_none() && it.restores.is_empty() && it.replacements() <= 1
+        });
         let created_at = image.filter(|_| is_own)?.contents.created_at;
         let folder = inventory.get(name).cloned().unwrap_or_default();
         Some(archive.image(name, &folder, line.image).await.ok()?.contents.created_at == created_at)
@@ -96,45 +97,6 @@ impl Succession<'_> {
         Ok(())
     }
 
-    /// Marks the new catalog's carried `lines` that have no origin, if the cluster in `source` succeeds them.
-    ///
-    /// Only a line without an origin can [vouch](is_original) for another. So they all get theirs in the same backup,
-    /// and none does while one of their namespaces cannot be read.
-    pub async fn mark_carried(
-        &self,
-        source: &Bucket,
-        inventory: &Inventory,
-        lines: &mut BTreeMap<Name, Line>,
-    ) {
-        if !self.is_original {
-            return;
-        }
-        let mark = async |(name, line): (&Name, &mut Line)| {
-            let Captured { head, image, .. } = capture(&self.archive.host, source, name).await?;
-            let folder = inventory.get(name).cloned().unwrap_or_default();
-            match self.check((name, &folder), head.as_ref(), image.as_ref()).await {
-                Err(Error::Invalid(_)) => return Ok(()),
-                checked => checked?,
-            }
-            // The namespace may be deleted already, and only a later generation than the mark's shows that.
-            line.head = head.map(|head| HeadMark {
-                origin: head.origin,
-                generation: Generation(head.generation.0.saturating_sub(1)),
-            });
-            Ok::<_, Error>(())
-        };
-        let carried =
-            lines.iter_mut().filter(|(_, it)| it.carried_from.is_some() && it.origin().is_none());
-        let marked = stream::iter(carried).map(mark).buffer_unordered(CONCURRENT_NAMESPACES);
-        if marked.any(async |it| it.is_err()).await {
-            let was_unmarked =
-                |name| self.previous.namespaces.get(name).is_some_and(|it| it.origin().is_none());
-            for (_, line) in lines.iter_mut().filter(|(name, _)| was_unmarked(*name)) {
-                line.head = None;
-            }
-        }
-    }
-
     /// Whether the `head` alone shows that it comes after the one that was backed up.
     pub fn is_same_cluster(&self, name: &Name, head: &Head, exists: bool) -> bool {
         match self.previous.namespaces.get(name).and_then(|line| line.head) {
@@ -144,12 +106,8 @@ impl Succession<'_> {
             }
             // A name that has only ever been created cannot have succeeded anything.
             _ => {
-                let has_ended_one = match head.restores.count() {
-                    0 => head.deleted_at.is_some() || head.replacements() > 1,
-                    // A drill replaces the contents twice, by its restore and by its deletion.
-                    restores => head.replacements() > 2 * restores as u64,
-                };
-                self.is_original && has_ended_one
+                let has_ended_one = head.deleted_at.is_some() || head.replacements() > 1;
+                self.is_original && head.restores.is_empty() && has_ended_one
             }
         }
     }

@@ -115,8 +115,7 @@ pub async fn take(
             return Err(Error::NotFound(name));
         }
 
-        let (mut namespaces, failures) = lines(previous, selection, results);
-        backup.succession.mark_carried(source, &inventory, &mut namespaces).await;
+        let (namespaces, failures) = lines(previous, selection, results);
         let time = unused_time(archive, source.time_of_day()).await?;
         let follows = history.last_time;
         let catalog = Catalog { time, began, follows, source: source.location(), namespaces };

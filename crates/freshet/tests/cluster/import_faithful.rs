@@ -296,6 +296,13 @@ async fn a_range_is_a_column_though_its_name_is_a_number_or_another_columns() {
 }
 
 #[tokio::test]
+async fn a_dropped_column_does_not_come_back_as_the_range_of_its_name() {
+    let cluster = Cluster::start(1, &[]).await;
+    tool(&cluster, &format!("import m {} --drop-column page", parquet("range_names"))).await.ok();
+    assert_eq!(exported(&cluster, "m").await.1[0], json!({"id": 1, "0": 10}));
+}
+
+#[tokio::test]
 async fn a_period_of_pandas_is_no_number_unless_it_is_declared() {
     let cluster = Cluster::start(1, &[]).await;
     let line = format!("import m {}", parquet("periods"));

@@ -129,6 +129,19 @@ async fn a_row_of_empty_cells_in_a_partition_is_passed_over_unless_rows_are_numb
 }
 
 #[tokio::test]
+async fn a_row_is_blank_if_it_has_only_dropped_cells_and_its_folder_gives_no_id() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    for name in ["id=b", "m=1"] {
+        std::fs::create_dir(folder.0.path().join(name)).unwrap();
+    }
+    tool(&cluster, &format!("import a {}", save(&folder, "id=b/0.csv", "x,y\n,\n"))).await.ok();
+    assert_eq!(exported(&cluster, "a").await.1, [json!({"id": "b"})]);
+    let file = save(&folder, "m=1/0.csv", "id,m\n7,1\n,1\n");
+    tool(&cluster, &format!("import b {file} --drop-column m")).await.ok();
+    assert_eq!(exported(&cluster, "b").await.1, [json!({"id": 7})]);
+}
+
+#[tokio::test]
 async fn a_dropped_column_of_both_a_folder_and_a_file_is_not_declared() {
     let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
     for (name, text) in [("m=1", "id,m\n1,1\n"), ("m=2", "id\n2\n"), ("old", "id\n3\n")] {

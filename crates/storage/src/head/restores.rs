@@ -32,11 +32,6 @@ impl Restores {
         self.0.is_empty()
     }
 
-    /// How many are recorded.
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
-
     /// Notes that this `restore` fills the name.
     pub fn add(&mut self, restore: Restore) {
         self.0.drain(..self.0.len().saturating_sub(MAX_RESTORES - 1));

@@ -137,14 +137,19 @@ impl Input {
         let Reader { mut implied, open } = self.survey(&files, format, declared)?;
         // The readers are not told to drop a name that a folder gives.
         implied.retain(|name, _| !self.drop_column.contains(name));
-        let (dropped, bar) = (self.drop_column.clone(), bar.clone());
+        let (dropped, id_column, bar) =
+            (self.drop_column.clone(), self.id_column.clone(), bar.clone());
         let records = files.into_iter().flat_map(move |File { path, mut partition }| {
             bar.set_position(0);
             let records =
                 open(&path, &bar).unwrap_or_else(|error| Box::new(std::iter::once(Err(error))));
             let dropped = dropped.clone();
-            let records =
-                records.filter(move |it| are_counted || !it.as_ref().is_ok_and(Record::is_empty));
+            let may_be_blank = !are_counted && !partition.has(&id_column);
+            let records = records.filter({
+                let dropped = dropped.clone();
+                let is_blank = move |row: &Record| row.keys().all(|name| dropped.contains(name));
+                move |row| !(may_be_blank && row.as_ref().is_ok_and(&is_blank))
+            });
             records.map(move |record| {
                 record
                     .and_then(|it| complete(it, &mut partition, &dropped))

@@ -83,7 +83,8 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
     bar.set_length(row_count);
     let (mut names, mut columns) = (Vec::new(), Vec::new());
     let projection = project(metadata.schema(), "", options, &mut names, &mut columns)?;
-    let mut indexes = note.range_indexes(row_count, &names);
+    let mut indexes =
+        note.range_indexes(row_count, |it| names.contains(it) && !dropped.contains(it));
     names.extend(indexes.iter().map(|it| it.name.clone()));
     indexes.retain(|it| !dropped.contains(&it.name));
     for pandas::RangeIndex { name, .. } in &indexes {

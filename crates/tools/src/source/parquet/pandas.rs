@@ -35,8 +35,8 @@ impl Note {
     }
 
     /// A part of a table keeps the note of the whole. pandas then ignores the range, and so does this.
-    /// One whose name is `taken` gets the name under which pandas would have stored it as a column.
-    pub fn range_indexes(&self, rows: u64, taken: &[String]) -> Vec<RangeIndex> {
+    /// One whose name `is_taken` gets the name under which pandas would have stored it as a column.
+    pub fn range_indexes(&self, rows: u64, is_taken: impl Fn(&String) -> bool) -> Vec<RangeIndex> {
         let levels = self.0["index_columns"].as_array().into_iter().flatten();
         let ranges = levels.enumerate().filter_map(|(place, level)| {
             let name = match &level["name"] {
@@ -44,8 +44,7 @@ impl Note {
                 Value::String(name) => name.clone(),
                 other => other.to_string(),
             };
-            let name =
-                if taken.contains(&name) { format!("__index_level_{place}__") } else { name };
+            let name = if is_taken(&name) { format!("__index_level_{place}__") } else { name };
             Some(RangeIndex { name, ..RangeIndex::deserialize(level).ok()? })
         });
         ranges.filter(|it| rows > 0 && it.at(rows - 1).is_some() && it.at(rows).is_none()).collect()
