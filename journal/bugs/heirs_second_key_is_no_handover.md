@@ -4,7 +4,7 @@
 - **Harm:** security
 - **Workaround:** Delete no entry that has `inherits` until the nodes have loaded the file that revokes the old tenant's keys.
 - **Found by:** an independent tester of the fixes to keys
-- **Test:** `an_heirs_revoked_entry_still_says_whom_it_inherits_from` and `the_old_name_does_not_reach_an_heir_whose_first_key_no_node_saw_in_force` in `crates/server/src/keys/tests.rs`
+- **Test:** `an_heirs_revoked_entry_still_says_whom_it_inherits_from` and `the_old_name_does_not_reach_an_heir_whose_first_key_no_node_saw_in_force` in `crates/server/src/keys/tests/handovers.rs`
 - **Left:** The old name still gets in if the heir's inheriting entry was deleted before a node saw the old tenant leave. `the_old_name_does_not_reach_an_heir_that_changed_its_key_before_the_handover` is expected to fail.
 
 ## How it showed

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent tester of clients
-- **Test:** `a_readers_revoked_entry_opens_nothing_though_its_next_key_comes_later` in `crates/server/src/keys/tests.rs`
+- **Test:** `a_readers_revoked_entry_opens_nothing_though_its_next_key_comes_later` in `crates/server/src/keys/tests/handovers.rs`
 
 ## How it showed
 

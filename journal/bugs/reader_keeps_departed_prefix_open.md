@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent tester of tenants and keys
-- **Test:** `a_reader_keeps_no_departed_tenants_prefix_open` in `crates/server/src/keys/tests.rs`
+- **Test:** `a_reader_keeps_no_departed_tenants_prefix_open` in `crates/server/src/keys/tests/handovers.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** security
-- **Test:** `a_departed_tenants_names_go_only_to_its_heir_who_gets_no_others` in `crates/server/src/keys/tests.rs`
+- **Test:** `a_departed_tenants_names_go_only_to_its_heir_who_gets_no_others` in `crates/server/src/keys/tests/handovers.rs`
 
 ## How it showed
 

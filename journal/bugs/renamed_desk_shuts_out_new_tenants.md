@@ -4,7 +4,7 @@
 - **Harm:** lost service
 - **Workaround:** Give their keys `--allow-overlap`.
 - **Found by:** an independent tester of keys
-- **Test:** `renaming_a_reader_closes_nothing_to_new_tenants` in `crates/server/src/keys/tests.rs`
+- **Test:** `renaming_a_reader_closes_nothing_to_new_tenants` in `crates/server/src/keys/tests/handovers.rs`
 - **Left:** All of it. It takes an entry that was added by hand, since `freshet key` asks for that flag anyway. That command also asks for it for a further reader of the same prefix.
 
 ## How it showed

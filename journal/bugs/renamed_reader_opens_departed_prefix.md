@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent tester of keys
-- **Test:** `a_reader_that_inherits_opens_no_departed_tenants_prefix_to_others`, `a_reader_of_a_shorter_prefix_takes_over_nothing_that_it_inherits` and `a_readers_revoked_entry_is_no_handover_though_no_node_saw_it_in_force` in `crates/server/src/keys/tests.rs`
+- **Test:** `a_reader_that_inherits_opens_no_departed_tenants_prefix_to_others`, `a_reader_of_a_shorter_prefix_takes_over_nothing_that_it_inherits` and `a_readers_revoked_entry_is_no_handover_though_no_node_saw_it_in_force` in `crates/server/src/keys/tests/handovers.rs`
 
 ## How it showed
 

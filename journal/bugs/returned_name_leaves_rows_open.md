@@ -4,7 +4,7 @@
 - **Harm:** security
 - **Workaround:** Give its key `--inherits` with the heir's name.
 - **Found by:** an independent tester of the fixes to keys
-- **Test:** `an_heir_that_only_reads_opens_nothing_of_an_old_name_that_came_back_and_left` in `crates/server/src/keys/tests.rs`
+- **Test:** `an_heir_that_only_reads_opens_nothing_of_an_old_name_that_came_back_and_left` in `crates/server/src/keys/tests/handovers.rs`
 - **Left:** Only lost service: such a tenant gets a 403 once its heir leaves, or has only read keys. `an_old_name_that_came_back_beside_its_heir_keeps_the_prefix_when_that_leaves` is expected to fail.
 
 ## How it showed

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent tester of the operator's tools
-- **Test:** `a_tenant_that_handed_its_prefix_over_cannot_have_it_back_or_pass_it_on` in `crates/server/src/keys/tests.rs`
+- **Test:** `a_tenant_that_handed_its_prefix_over_cannot_have_it_back_or_pass_it_on` in `crates/server/src/keys/tests/handovers.rs`
 
 ## How it showed
 

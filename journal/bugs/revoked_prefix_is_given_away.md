@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** security
-- **Test:** `a_revoked_tenants_prefix_is_refused_to_another_tenant` in `crates/server/src/keys/tests.rs`
+- **Test:** `a_revoked_tenants_prefix_is_refused_to_another_tenant` in `crates/server/src/keys/tests/handovers.rs`
 
 ## How it showed
 

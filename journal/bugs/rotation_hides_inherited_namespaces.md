@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester of tenants and keys
-- **Test:** `heirs_keep_an_inherited_inner_prefix_through_rotations_and_handovers` and `a_handover_by_an_overlap_takes_the_old_tenants_inner_prefixes_too` in `crates/server/src/keys/tests.rs`
+- **Test:** `heirs_keep_an_inherited_inner_prefix_through_rotations_and_handovers` and `a_handover_by_an_overlap_takes_the_old_tenants_inner_prefixes_too` in `crates/server/src/keys/tests/handovers.rs`
 
 ## How it showed
 

@@ -76,9 +76,9 @@ impl Prefixes {
     }
 
     /// Makes the tenant of `grant` a holder of `prefix`, and counts a handover if it inherits from the latest.
-    /// A revoked entry does not say whether it could write, but its tenant's other keys may show that it `only_reads`.
-    /// It does still say whom it inherits from, so any of the tenant's `entries` for the prefix will do.
-    fn admit(&mut self, grant: &Grant, prefix: &str, only_reads: bool, entries: &[&Grant]) {
+    /// A revoked entry does not say whether it could write, but its tenant's other `entries` for the prefix may show that it only reads.
+    /// It does still say whom it inherits from, so any of them will do for that.
+    fn admit(&mut self, grant: &Grant, prefix: &str, entries: &[&Grant]) {
         let holders = self.0.entry(prefix.into()).or_default();
         let (handovers, is_new) = (most_handovers(holders), !holders.contains_key(&grant.tenant));
         holders.entry(grant.tenant).or_insert(Terms { handovers, ..Terms::default() }).note(grant);
@@ -89,9 +89,11 @@ impl Prefixes {
                 && (entries.iter().any(|it| it.is_or_inherits(tenant))
                     || is_new && grant.overwrites())
         };
+        let only_reads =
+            || entries.iter().any(|it| it.is_valid()) && !entries.iter().any(|it| it.may_write());
         // An heir that only reads is a guest. As the last holder, it would keep the prefix open to newcomers.
         let takes_over =
-            if grant.is_valid() { holders[&grant.tenant].writes } else { is_new && !only_reads };
+            if grant.is_valid() { holders[&grant.tenant].writes } else { is_new && !only_reads() };
         if takes_over && holders.iter().any(hands_over) {
             for (_, terms) in
                 holders.iter_mut().filter(|it| it.1.is_present || *it.0 == grant.tenant)
@@ -155,18 +157,12 @@ impl Prefixes {
         }
         given.retain(|(grant, prefix)| !self.would_inherit(grant, prefix));
         given.sort_by_key(|(grant, _)| (!grant.inherits.is_empty(), grant.is_valid()));
-        let having = |right: fn(&Grant) -> bool| {
-            let all = given.iter().filter(|(grant, _)| right(grant));
-            BTreeSet::from_iter(all.map(|(grant, prefix)| (grant.tenant, *prefix)))
-        };
-        let readers = &having(Grant::is_valid) - &having(Grant::may_write);
         let mut entries = BTreeMap::<_, Vec<&Grant>>::new();
         for &(grant, prefix) in &given {
             entries.entry((grant.tenant, prefix)).or_default().push(grant);
         }
         for &(grant, prefix) in &given {
-            let holder = (grant.tenant, prefix);
-            self.admit(grant, prefix, readers.contains(&holder), &entries[&holder]);
+            self.admit(grant, prefix, &entries[&(grant.tenant, prefix)]);
         }
         self.inherit_within(&given);
         for (grant, prefix) in given.iter().filter(|_| is_sound) {

@@ -59,21 +59,27 @@ fn a_purged_row_leaves_the_backups_though_its_namespace_is_left_out() {
     );
 }
 
+/// Gives the key and the body of the segment that has yet to land.
+async fn kill_a_restore_amid_an_upload(client: &Client) -> (String, bytes::Bytes) {
+    create(client).await;
+    let (storage, sent) = (&client.fleet.world.storage, std::sync::OnceLock::new());
+    let restore = restore_with_a_pause(client, async |segment| {
+        sleep(ms(1_000)).await;
+        sent.set((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
+        storage.overwrite(segment, None);
+        sleep(HOUR).await;
+    });
+    assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
+    sent.into_inner().unwrap()
+}
+
 #[test]
 fn a_purge_outlasts_the_late_upload_of_a_killed_restore() {
     tell(
         |_| {},
         async |client| {
-            create(client).await;
-            let (storage, sent) = (&client.fleet.world.storage, std::sync::OnceLock::new());
-            let restore = restore_with_a_pause(client, async |segment| {
-                sleep(ms(1_000)).await;
-                sent.set((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
-                storage.overwrite(segment, None);
-                sleep(HOUR).await;
-            });
-            assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
-            let (segment, body) = sent.into_inner().unwrap();
+            let (segment, body) = kill_a_restore_amid_an_upload(client).await;
+            let storage = &client.fleet.world.storage;
             client.attempt(0, "restored", &Operation::Purge, None, CALM_PATIENCE).await;
             sleep(ms(20_000)).await;
             storage.overwrite(&segment, Some(body));
@@ -89,21 +95,13 @@ fn a_purge_outlasts_the_late_upload_of_a_restore_that_was_run_again() {
     tell(
         |_| {},
         async |client| {
-            create(client).await;
-            let (storage, sent) = (&client.fleet.world.storage, std::sync::OnceLock::new());
-            let restore = restore_with_a_pause(client, async |segment| {
-                sleep(ms(1_000)).await;
-                sent.set((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
-                storage.overwrite(segment, None);
-                sleep(HOUR).await;
-            });
-            assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
+            let (segment, body) = kill_a_restore_amid_an_upload(client).await;
+            let storage = &client.fleet.world.storage;
             restore_with_a_pause(client, async |_| {}).await;
             for operation in [Operation::Delete, Operation::Purge] {
                 client.attempt(0, "restored", &operation, None, CALM_PATIENCE).await;
             }
             sleep(ms(20_000)).await;
-            let (segment, body) = sent.into_inner().unwrap();
             storage.overwrite(&segment, Some(body));
             assert_eq!(super::erasure::purge_status(client, "restored").await["is_purging"], true);
             sleep(ms(40_000)).await;
