@@ -1,6 +1,6 @@
 //! Switches for the bugs that tests plant, to show that they would notice them.
 //!
-//! Nothing in the product asks for one. `scripts/plant-bugs` applies `testing/planted.patch` to a copy of the code, and builds
+//! Nothing in the product asks for one. `scripts/plant-bugs` applies `testing/planted/` to a copy of the code, and builds
 //! that with the feature `planted-bugs`, with which the `freshet` program refuses to compile.
 
 use std::cell::Cell;
