@@ -41,9 +41,9 @@ impl Stored for Image {
     const IS_REWRITTEN: bool = true;
     const FEATURES: &[Feature] = features::ALL;
 
-    /// Its segments and entries may use any of them.
+    /// Its segments and entries may use any of them. The last release must still be able to restore it.
     fn required_features(&self) -> Vec<Feature> {
-        features::ALL.into()
+        features::ALL.iter().copied().filter(|it| *it != features::FORMAT_8).collect()
     }
 }
 

@@ -11,8 +11,8 @@ use crate::Plan;
 use crate::fleet::Fleet;
 use crate::world::World;
 
-/// The newest are `format-6` and `format-7`, which one command turns on.
-const OLDER_AND_NEWEST: (&[Feature], &[Feature; 2]) = features::ALL.split_last_chunk().unwrap();
+/// The newest are `format-6` to `format-8`, which one command turns on.
+const OLDER_AND_NEWEST: (&[Feature], &[Feature; 3]) = features::ALL.split_last_chunk().unwrap();
 
 /// Has a process that lacks the feature create the cluster, and stop.
 pub(crate) async fn found_without_newest_feature(world: &Arc<World>, plan: &Plan) {

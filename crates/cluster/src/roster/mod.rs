@@ -43,6 +43,12 @@ pub const FORMAT_7: Feature = Feature {
     summary: "Allows the newer records of copies, restores and kept pasts.",
 };
 
+/// The same for a build whose newest feature is [`FORMAT_7`].
+pub const FORMAT_8: Feature = Feature {
+    name: "format-8",
+    summary: "Allows the stored forms and messages that are new in this release.",
+};
+
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";
 
@@ -203,7 +209,7 @@ pub struct Roster {
 impl Stored for Roster {
     const MAGIC: [u8; 4] = *b"FROS";
     const IS_REWRITTEN: bool = true;
-    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_5, FORMAT_6, FORMAT_7];
+    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8];
 
     /// That keeps an older build's tools from rewriting the roster, and not only its members.
     fn required_features(&self) -> Vec<Feature> {
