@@ -15,7 +15,7 @@ The testers and reviewers that these pages mention were language models.
 - [The headline's last tenth: cold caches](cold-caches.md)
 - [Every bug since `2dae3d4`](bugs/README.md), and [earlier bugs found by the checks](bugs.md)
 - [The cases that first showed the bugs, run together](first-cases.md)
-- [Tests that were changed](changed-tests.md)
+- [Tests that were changed](changed-tests.md), and [those that went with the lease and the inquiry](retired-tests/proof.md)
 - [Tests without their fixes](tests-without-their-fixes.md)
 - [Where the documents contradicted each other](contradictions.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
@@ -30,6 +30,7 @@ The testers and reviewers that these pages mention were language models.
 - [Sponsors: a fresh answer in one hop, trusting no clock](sponsors.md)
 - [A commit in one round trip: two keys for each slot](two-keys.md)
 - [Evidence that a lost node has ended](evidence.md)
+- [One proof: sponsors by default, no lease, and no inquiry](one-proof.md)
 - [Failure detection and roster changes](failure-detection.md)
 - [Handover, failover and outages under load](handover.md)
 - [Replica and owner](roles.md)

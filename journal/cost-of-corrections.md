@@ -259,4 +259,4 @@ The runs above made about 200 more PUTs a second for 100 scattered writes, and a
 The mean namespace has 133,000 rows of 768 dimensions, which have not been measured again. The low ends take the factors measured for a whole query at 128 dimensions: by default 2.2 there and 4.7 at a million rows, and with a lease 1.8 and 4.0.
 The high ends take those of the search alone, 1.5 and 5, double them for the loss of signs and corrections, and add half for the greatest effort, which makes 4.5 and 15.
 Applied to all of a query's CPU but its forwarding, they call by default for 134-269 cores and 281-884, and with a lease for 111-269 and 240-884, where the load called for 64. Memory already calls for nine nodes of 16 cores.
-The further rows that a search reads from the drive are not priced, and 56 nodes are about [the most that can do without a lease](../docs/operating/failures.md#the-lease). None of this has been run.
+The further rows that a search reads from the drive are not priced, and 56 nodes are about the most that can do without a lease. None of this has been run.

@@ -55,8 +55,8 @@ service:
 
 node:
   replicas: 3
-  # A StatefulSet starts a pod only when the last of that name has ended, so nodes take sponsors, and warm
-  # queries do not wait for the bucket. Never force-delete a pod whose machine may be frozen.
+  # A StatefulSet starts a pod only when the last of that name has ended, so replaced pods need no
+  # `freshet fence`. Never force-delete a pod whose machine may be frozen.
   exclusiveName: true
   # Settings as in freshet.example.toml, such as `backlog-limit: 512MiB`.
   settings: {}

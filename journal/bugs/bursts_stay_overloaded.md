@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `refusals_end_after_a_stall_even_if_proofs_release_queries_in_bursts`, `without_a_lease_a_thread_that_has_room_ends_its_refusals` and `without_a_lease_an_overload_is_still_refused` in `crates/server/src/admission/tests.rs`
+- **Test:** `refusals_end_after_a_stall_even_if_proofs_release_queries_in_bursts`, `without_sponsors_a_thread_that_has_room_ends_its_refusals` and `without_sponsors_an_overload_is_still_refused` in `crates/server/src/admission/tests.rs`
 
 ## How it showed
 

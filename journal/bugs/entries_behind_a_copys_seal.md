@@ -22,7 +22,7 @@ The test failed without the fix, and passes with it. It also has a copy that ind
 ## Cost
 
 A listing reads such a slot only if its size is not a seal's. The bucket looks the same if it loses a seal and a deposed owner then writes into the gap. The owner that sealed the slot knows better, and goes on.
-`a_lease_that_is_still_valid_does_not_make_up_for_a_lost_seal` now tests that. But by reading, until that entry is collected `verify` names it, and a later owner stops the namespace for [the manual repair](ruled_out_cannot_be_deleted.md).
+`a_recent_roster_does_not_make_up_for_a_lost_seal` now tests that. But by reading, until that entry is collected `verify` names it, and a later owner stops the namespace for [the manual repair](ruled_out_cannot_be_deleted.md).
 
 ## Attempts to break it
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `followers_answer_for_as_long_as_a_takeover_lasts`, `followers_outlast_a_long_quarantine_in_which_no_query_comes` in `testing/simulation/tests/scenarios/spreading.rs`
+- **Test:** `followers_answer_for_as_long_as_a_takeover_lasts`, `followers_outlast_the_wait_for_an_old_lease_in_which_no_query_comes` in `testing/simulation/tests/scenarios/spreading.rs`
 
 ## How it showed
 

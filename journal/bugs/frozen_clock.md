@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `by_default_each_query_waits_for_a_new_read_of_the_roster` in `crates/freshet/tests/cluster/freshness.rs`; `a_paused_process_wakes_without_a_proof_and_rejoins_as_another` in `testing/simulation/tests/membership/freshness.rs`
+- **Test:** `without_sponsors_each_query_waits_for_a_new_read_of_the_roster` in `crates/freshet/tests/cluster/freshness.rs`; `a_paused_process_wakes_without_a_proof_and_rejoins_as_another` in `testing/simulation/tests/membership/freshness.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_rolling_restart_turns_the_lease_on_and_off_and_the_status_shows_it` in `testing/simulation/tests/scenarios/clocks.rs`; `a_longer_lease_than_the_rosters_is_waited_out_before_it_is_shed` in `testing/simulation/tests/membership/freshness.rs`
+- **Test:** `a_lease_is_refused_with_the_step_that_an_upgrade_needs` in `crates/freshet/tests/cluster/fencing.rs`, since [the lease has gone](../one-proof.md)
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it`, `a_roster_that_replaces_a_lost_one_waits_out_the_lease_of_a_node_that_may_have_survived` in `crates/freshet/tests/cluster/location.rs`
+- **Test:** `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
 
 ## How it showed
 

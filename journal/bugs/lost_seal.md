@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `a_deposed_owner_acknowledges_nothing_although_the_seal_is_lost`, `a_frozen_and_deposed_owner_acknowledges_nothing_after_a_lost_seal` in `testing/simulation/tests/scenarios/damage/log.rs`; `a_lease_that_is_still_valid_does_not_make_up_for_a_lost_seal` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
+- **Test:** `a_deposed_owner_acknowledges_nothing_although_the_seal_is_lost`, `a_frozen_and_deposed_owner_acknowledges_nothing_after_a_lost_seal` in `testing/simulation/tests/scenarios/damage/log.rs`; `a_recent_roster_does_not_make_up_for_a_lost_seal` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
 
 ## How it showed
 

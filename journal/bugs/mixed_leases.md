@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_router_without_a_lease_passes_on_no_answer_that_rests_on_the_owners`, `a_follower_without_a_lease_takes_no_confirmation_that_rests_on_the_owners` in `testing/simulation/tests/scenarios/clocks.rs`; `a_lease_needs_a_unit_unless_it_is_zero` in `crates/freshet/src/units.rs`
+- **Test:** `a_lease_is_refused_with_the_step_that_an_upgrade_needs` in `crates/freshet/tests/cluster/fencing.rs`, since [the lease has gone](../one-proof.md)
 
 ## How it showed
 

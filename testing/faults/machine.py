@@ -33,7 +33,7 @@ def note(what):
 
 
 def any_length():
-    """Some faults end around the time a lease does, most after a takeover, and a few much later."""
+    """Some faults end around the time of an eviction, most after a takeover, and a few much later."""
     return random.uniform(*random.choices([(0.1, 2), (2, 6), (11, 20)], [50, 47, 3])[0])
 
 

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 const MIN_LIMIT: usize = 2;
-/// A small read is late after half of the usual lease, or after twice the bucket's own delay.
+/// A small read is late after half a second, or after twice the bucket's own delay.
 const MIN_LATE_AFTER: Duration = Duration::from_millis(500);
 /// So many in a row, since any one may have met a slow server.
 const MAX_LATE_READS: u32 = 3;

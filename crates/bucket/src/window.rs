@@ -16,7 +16,7 @@ const MAX_BYTES: u64 = 1 << 30;
 const MAX_GROWTH: f64 = 3.0;
 
 /// A read should take this many times as long as the quickest, within these bounds. The lower one is
-/// well under the lease, which the roster's reads must renew over the same link.
+/// well under the second within which the roster must be read again over the same link.
 const TARGET_TIMES_QUICKEST: u32 = 3;
 const MIN_TARGET: Duration = Duration::from_millis(400);
 const MAX_TARGET: Duration = Duration::from_secs(2);

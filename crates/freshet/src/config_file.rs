@@ -83,8 +83,9 @@ mod tests {
 
     #[test]
     fn flags_override_the_file_and_the_file_overrides_defaults() {
-        let added = flags("lease = 0\nweight = 5\ncache_memory = '1GiB'", &["node", "--weight=7"]);
-        assert_eq!(added.unwrap(), ["--cache-memory=1GiB", "--lease=0"]);
+        let added =
+            flags("sponsors = 0\nweight = 5\ncache_memory = '1GiB'", &["node", "--weight=7"]);
+        assert_eq!(added.unwrap(), ["--cache-memory=1GiB", "--sponsors=0"]);
     }
 
     #[test]

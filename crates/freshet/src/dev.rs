@@ -51,11 +51,6 @@ struct NodeFlags {
     /// Unindexed bytes in a namespace beyond which writes are refused.
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     backlog_limit: Option<u64>,
-    /// How long one read of the roster vouches for a node. By default nodes ask their sponsors instead.
-    // Off as on a node, whose flag says what a lease gains and when it is safe. See
-    // journal/bugs/frozen_clock.md.
-    #[arg(long, value_name = "DURATION", value_parser = units::lease)]
-    lease: Option<Duration>,
     /// Each node's memory cache. By default the nodes share a quarter of the machine's memory.
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     cache_memory: Option<u64>,
@@ -66,10 +61,10 @@ struct NodeFlags {
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
     grace: Option<Duration>,
     /// How soon deleted rows leave the bucket.
-    #[arg(long, value_name = "DURATION", value_parser = units::lease)]
+    #[arg(long, value_name = "DURATION", value_parser = units::period)]
     purge_within: Option<Duration>,
     /// How long each namespace's past is kept, so that a copy can be taken as of any time in it.
-    #[arg(long, value_name = "DURATION", value_parser = units::lease)]
+    #[arg(long, value_name = "DURATION", value_parser = units::period)]
     retention: Option<Duration>,
     /// How long a node keeps an idle namespace.
     #[arg(long, value_name = "DURATION", value_parser = units::duration)]
@@ -107,7 +102,6 @@ impl NodeFlags {
         let named = [
             ("memory", memory.map(|bytes| bytes.to_string())),
             ("backlog-limit", self.backlog_limit.map(|bytes| bytes.to_string())),
-            ("lease", self.lease.map(units::duration_text)),
             ("cache-memory", cache_memory.map(|bytes| bytes.to_string())),
             ("cache-disk", self.cache_disk.map(|bytes| bytes.to_string())),
             ("grace", self.grace.map(units::duration_text)),

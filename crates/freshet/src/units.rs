@@ -33,8 +33,8 @@ pub fn duration(text: &str) -> Result<Duration, String> {
 }
 
 /// A [`duration`] that must have a unit unless it is 0, for a flag at which a few milliseconds would do harm
-/// unnoticed. A lease of `1` would make freshness depend on the clock, and a retention of `30` would keep nothing.
-pub fn lease(text: &str) -> Result<Duration, String> {
+/// unnoticed. A retention of `30` would keep nothing.
+pub fn period(text: &str) -> Result<Duration, String> {
     match text.parse::<f64>() {
         Ok(number) if number != 0.0 => Err(format!("`{text}` needs a unit, as in 500ms or 1s")),
         _ => duration(text),
@@ -67,12 +67,12 @@ mod tests {
     }
 
     #[test]
-    fn a_lease_needs_a_unit_unless_it_is_zero() {
-        assert_eq!(lease("0"), Ok(Duration::ZERO));
-        assert_eq!(lease(&duration_text(Duration::ZERO)), Ok(Duration::ZERO));
-        assert_eq!(lease("1s"), Ok(Duration::from_secs(1)));
+    fn a_period_needs_a_unit_unless_it_is_zero() {
+        assert_eq!(period("0"), Ok(Duration::ZERO));
+        assert_eq!(period(&duration_text(Duration::ZERO)), Ok(Duration::ZERO));
+        assert_eq!(period("1s"), Ok(Duration::from_secs(1)));
         for wrong in ["1", "1000", "1.0", "+1", ""] {
-            assert!(lease(wrong).is_err(), "{wrong}");
+            assert!(period(wrong).is_err(), "{wrong}");
         }
     }
 

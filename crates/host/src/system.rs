@@ -1,4 +1,4 @@
-//! The real machine. Its clock counts suspended time, which the lease depends on.
+//! The real machine. Its clock counts suspended time, by which a pause is noticed.
 #![allow(clippy::disallowed_methods, reason = "this is what Host wraps")]
 
 use std::time::{Duration, SystemTime};
@@ -15,7 +15,7 @@ const CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const CLOCK: ClockId = ClockId::Monotonic;
 
-/// When the cores are all busy, the network and task threads come first: they serve the lease and
+/// When the cores are all busy, the network and task threads come first: they serve the roster and
 /// the many short queries, while the lanes do the long work of a few namespaces.
 const MEDIUM_NICENESS: i32 = 3;
 const WRITE_NICENESS: i32 = 5;

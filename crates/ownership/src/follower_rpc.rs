@@ -54,19 +54,10 @@ pub(crate) fn upstream(registry: Weak<Registry>) -> Arc<dyn Upstream> {
     Arc::new(Peers(registry))
 }
 
-/// The owner's answer to a question, which counts as use of the namespace. A claimant serves only
-/// after its quarantine, and so confirms nothing until then.
-pub(crate) async fn confirm(
-    registry: &Arc<Registry>,
-    name: &Name,
-    may_claim: bool,
-    trusts_clocks: bool,
-) -> Reply {
+/// The owner's answer to a question, which counts as use of the namespace.
+pub(crate) async fn confirm(registry: &Arc<Registry>, name: &Name, may_claim: bool) -> Reply {
     let deadline = registry.context.host.now() + CONFIRM_LIMIT;
     let confirmed = async {
-        if !trusts_clocks {
-            registry.prove_without_lease(name, deadline).await?;
-        }
         let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
         owned.for_request().confirm(deadline).await
     };
@@ -78,14 +69,11 @@ pub(crate) async fn confirm(
 }
 
 /// The owner's answers to a joint question. It opens no namespace.
-pub(crate) async fn confirm_all(registry: &Registry, names: &[Name], trusts_clocks: bool) -> Reply {
+pub(crate) async fn confirm_all(registry: &Registry, names: &[Name]) -> Reply {
     let host = &registry.context.host;
     let deadline = host.now() + CONFIRM_LIMIT;
     let confirm = |place: usize| async move {
         let owned = registry.serving(&names[place])?;
-        if !trusts_clocks {
-            registry.prove_without_lease(&names[place], deadline).await.ok()?;
-        }
         Some((place, owned.for_request().confirm(deadline).await.ok()?))
     };
     let mut pending = FuturesUnordered::from_iter((0..names.len()).map(confirm));
@@ -119,10 +107,8 @@ impl Upstream for Peers {
     ) -> BoxFuture<'a, Result<(Incarnation, Confirmation), Error>> {
         Box::pin(async move {
             let registry = self.0.upgrade().ok_or_else(no_longer_owner)?;
-            let trusts_clocks = registry.context.cluster.has_lease();
-            let question =
-                |may_claim| Message::Confirm { name: name.clone(), may_claim, trusts_clocks };
-            let here = |may_claim| confirm(&registry, name, may_claim, trusts_clocks);
+            let question = |may_claim| Message::Confirm { name: name.clone(), may_claim };
+            let here = |may_claim| confirm(&registry, name, may_claim);
             match peer::ask_owner(&registry.context, name, guess, question, here).await? {
                 (owner, Reply::Confirmed(confirmation)) => Ok((owner, confirmation)),
                 _ => Err(no_longer_owner()),
@@ -137,8 +123,9 @@ impl Upstream for Peers {
     ) -> BoxFuture<'_, Result<Vec<Option<Confirmation>>, Error>> {
         Box::pin(async move {
             let context = self.0.upgrade().ok_or_else(no_longer_owner)?.context.clone();
-            let trusts_clocks = context.cluster.has_lease();
-            match peer::ask(&context, owner, Message::ConfirmAll { names, trusts_clocks }).await? {
+            match peer::ask(&context, owner, Message::ConfirmAll { names, trusts_clocks: false })
+                .await?
+            {
                 Reply::ConfirmedAll(answers) => Ok(answers.into()),
                 _ => Err(no_longer_owner()),
             }

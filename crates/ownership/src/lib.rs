@@ -2,8 +2,8 @@
 //!
 //! Two nodes that both answered for a namespace would miss each other's writes. So a node becomes the
 //! owner only by swapping its name into the head, and serves only once the last owner is certain to
-//! have stopped. Either that owner has said so (`release`, `handover`), or its lease has
-//! run out (`claim`). `placement` decides when a namespace moves, and who follows it.
+//! have stopped. Either that owner has said so (`release`, `handover`), or it is evicted
+//! and fenced (`claim`). `placement` decides when a namespace moves, and who follows it.
 //!
 //! [`Namespaces`] serves the namespaces that this node owns, each of them linearizably. Routing a
 //! request to the owner is the caller's part.

@@ -7,7 +7,7 @@ use freshet_bucket::Bucket;
 use freshet_cache::{Cache, Load, Residency};
 use freshet_cluster::{Cluster, Incarnation};
 use freshet_governor::{Governor, Stage};
-use freshet_host::{Account, Host, Instant, vital};
+use freshet_host::{Account, Host, vital};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
     CopyRequest, Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Overview,
@@ -135,11 +135,6 @@ impl Namespaces {
             Some(false) => true,
             None => false,
         }
-    }
-
-    /// Makes whatever this node then says of `name` as its owner independent of its lease.
-    pub async fn prove_without_lease(&self, name: &Name, deadline: Instant) -> Result<(), Error> {
-        self.registry.prove_without_lease(name, deadline).await
     }
 
     /// Answers one query or several from one snapshot.

@@ -41,13 +41,8 @@ pub(crate) enum Message {
     StillCopying(Name, Vec<Part>, Option<CopyId>),
     /// The head names you as the owner, so visit the namespace for the sweep that found these markers.
     Visit(Name, Vec<Marker>),
-    /// Say how far you have applied the log. You may rely on your lease only if I trust clocks too.
-    Confirm {
-        name: Name,
-        may_claim: bool,
-        #[serde(default)]
-        trusts_clocks: bool,
-    },
+    /// Say how far you have applied the log.
+    Confirm { name: Name, may_claim: bool },
     /// Say how much each of these holds, if you have it open.
     Sizes(Vec<Name>),
     /// Send what your feed has for me.
@@ -57,7 +52,12 @@ pub(crate) enum Message {
     /// Say how much memory you have, if you would open a namespace now.
     Measure,
     /// As `Confirm`, for those of these namespaces that you can answer for without delay.
-    ConfirmAll { names: Vec<Name>, trusts_clocks: bool },
+    ConfirmAll {
+        names: Vec<Name>,
+        /// Always false. A build without `format-8` cannot read the message if it is left out.
+        #[serde(default)]
+        trusts_clocks: bool,
+    },
     /// Succeed only if you are still waiting for the handover with this token, and have not been replaced.
     StillWaiting(Name, u64),
     /// Keep these segments for as long as their borrower may need them.
@@ -118,9 +118,9 @@ pub(crate) struct Prepare {
     pub end_of_log: Position,
     /// The replicas as they will be, and what the owner has learned of the namespace's use.
     pub inheritance: Assignment,
-    /// The owner's lease, for which it may answer through the swap.
-    #[serde(default)]
-    pub lease: Duration,
+    /// The lease for which an owner of an older build may answer through the swap.
+    #[serde(default, skip_serializing)]
+    pub lease: Option<Duration>,
 }
 
 impl Stored for Message {
@@ -196,8 +196,7 @@ pub(crate) async fn ask_owner<F: Future<Output = Reply>>(
     for _ in 0..MAX_NODES_ASKED {
         let view = context.cluster.view();
         let preferred = view.preferred(name).map(|member| member.incarnation);
-        let guessed =
-            guess.filter(|node| !matches!(view.standing(*node), Standing::Evicted { .. }));
+        let guessed = guess.filter(|node| !matches!(view.standing(*node), Standing::Evicted));
         let node = guessed.or(preferred).ok_or_else(no_longer_owner)?;
         let may_claim = Some(node) == preferred;
         let reply = if Some(node) == view.me {

@@ -41,13 +41,11 @@ async fn reply_to(
                 .map(Reply::Prepared);
         }
         Message::Accept(name, saved) => Box::pin(handover::accept(registry, &name, saved)).await?,
-        Message::Confirm { name, may_claim, trusts_clocks } => {
-            return Ok(
-                Box::pin(follower_rpc::confirm(registry, &name, may_claim, trusts_clocks)).await
-            );
+        Message::Confirm { name, may_claim } => {
+            return Ok(Box::pin(follower_rpc::confirm(registry, &name, may_claim)).await);
         }
-        Message::ConfirmAll { names, trusts_clocks } => {
-            return Ok(follower_rpc::confirm_all(registry, &names, trusts_clocks).await);
+        Message::ConfirmAll { names, .. } => {
+            return Ok(follower_rpc::confirm_all(registry, &names).await);
         }
         Message::StillWaiting(name, token) => {
             handover::still_waiting(registry, &name, token).await?

@@ -129,13 +129,9 @@ pub(crate) struct Attempt {
     /// Set if a follower may answer, to the digest of the replica set that the router knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) known_replicas: Option<u64>,
-    /// The router, and the node that passed the attempt on for it, unless their clocks are trusted
-    /// to show a pause.
+    /// The router, and the node that passed the attempt on for it.
     #[serde(default)]
     pub(crate) holders: [Option<Incarnation>; 2],
-    /// Whether the router has a lease. If not, the answer must rest on nobody else's either.
-    #[serde(default)]
-    pub(crate) trusts_clocks: bool,
     /// Set if the router could have been frozen with this change in hand, unknown to itself, until that long ago.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) unwatched_until: Option<Duration>,

@@ -95,7 +95,6 @@ pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
     let unfenced = view.roster.unfenced().filter_map(|it| view.roster.former_member(it.node));
     let status = json!({
         "roster_version": view.roster.version.0,
-        "lease_ms": view.roster.lease.as_millis() as u64,
         "nodes": nodes,
         "indexers": indexers,
         "unfenced": Vec::from_iter(unfenced.map(|it| describe_member(&view, it, None))),
@@ -108,9 +107,6 @@ fn describe_member(view: &View, member: &Member, load: Option<&Load>) -> Value {
     let mut line = json!({"name": member.name, "address": member.address, "weight": member.weight});
     if let Some(zone) = &member.zone {
         line["zone"] = zone.as_str().into();
-    }
-    if let Some(lease) = member.lease {
-        line["lease_ms"] = (lease.as_millis() as u64).into();
     }
     if let Some(record) = view.roster.sponsorship(member.incarnation) {
         let find = |it: &_| view.member(*it).or(view.roster.former_member(*it));

@@ -37,7 +37,6 @@ const NODE_COLUMNS: &[Column] = &[
     ("QUERIES", |node| traffic(&node["load"]["queries"])),
     ("WRITES", |node| traffic(&node["load"]["writes"])),
     ("SPONSORS", |node| names(&node["sponsors"])),
-    ("LEASE", |node| node["lease_ms"].as_u64().map_or("-".into(), |it| format!("{it} ms"))),
 ];
 
 const INDEXER_COLUMNS: &[Column] =

@@ -9,7 +9,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
-      - alert: FreshetLeaseLost
+      - alert: FreshetOftenUnready
         expr: avg_over_time(freshet_ready[5m]) < 0.8
         for: 5m
         labels: {severity: critical}
@@ -51,7 +51,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "More than 1% of requests get a 503."
-      # Without sponsors or a lease each query waits for the bucket. With either, 0.15 suits better.
+      # This allows for cold queries, which wait for the bucket. If all are warm, 0.15 suits better.
       - alert: FreshetQueriesSlow
         expr: >-
           histogram_quantile(0.99,

@@ -1,5 +1,4 @@
-//! Stops a paused process's clocks too, by preloading `clocks.c` into it. Only a process without a
-//! lease is meant to survive that.
+//! Stops a paused process's clocks too, by preloading `clocks.c` into it.
 
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};

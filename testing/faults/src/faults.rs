@@ -85,7 +85,7 @@ fn deck<T: Copy, const N: usize>(mut kinds: [T; N]) -> impl Iterator<Item = T> {
     .flatten()
 }
 
-/// Some faults end around the time a lease does, most after a takeover, and a few only after the
+/// Some faults end around the time of an eviction, most after a takeover, and a few only after the
 /// nodes have given up on the requests they held.
 fn any_length() -> Duration {
     Duration::from_millis(random_range(match random_range(0..100) {

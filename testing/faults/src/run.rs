@@ -34,11 +34,8 @@ pub struct Arguments {
     /// How long the faults last
     #[arg(long, default_value_t = 1800)]
     seconds: u64,
-    /// The nodes' lease. With 0, pauses stop clocks too [default: 0 or 1000, at random]
-    #[arg(long, value_name = "MS")]
-    lease: Option<u64>,
-    /// How many sponsors each node takes. Unless it is 0, the lease then defaults to 0
-    #[arg(long, env = "FRESHET_SPONSORS", default_value_t = 0)]
+    /// How many sponsors each node takes
+    #[arg(long, env = "FRESHET_SPONSORS", default_value_t = 3)]
     sponsors: usize,
     /// Have the nodes hold so little of one namespace that each corpus is spread over all of them
     #[arg(long)]
@@ -61,13 +58,10 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<PathBuf> {
     let mut setup = Setup::new(Vec::new(), LATE_WINDOW_MS);
     let data = arguments.data.join(&setup.run);
-    let any_lease = || if arguments.sponsors > 0 || rand::random() { 0 } else { 1000 };
-    let lease_ms = arguments.lease.unwrap_or_else(any_lease);
-    println!("the lease is {lease_ms} ms, and nodes ask for {} sponsors", arguments.sponsors);
-    let options = options(&arguments, lease_ms, data.clone())?;
-    let clocks = (lease_ms == 0).then(|| Clocks::build(&data.join("clocks"), &options.binary));
-    let clocks =
-        clocks.and_then(|it| it.map_err(|why| println!("no clock is stopped: {why}")).ok());
+    println!("nodes ask for {} sponsors", arguments.sponsors);
+    let options = options(&arguments, data.clone())?;
+    let clocks = Clocks::build(&data.join("clocks"), &options.binary);
+    let clocks = clocks.map_err(|why| println!("no clock is stopped: {why}")).ok();
     let cluster = LocalCluster::start(options).await?;
     if let Some(clocks) = &clocks {
         clocks.install(&cluster).await?;
@@ -107,19 +101,16 @@ pub async fn run(arguments: Arguments) -> Result<PathBuf> {
     Ok(path)
 }
 
-fn options(arguments: &Arguments, lease_ms: u64, data: PathBuf) -> Result<Options> {
+fn options(arguments: &Arguments, data: PathBuf) -> Result<Options> {
     let words = |flags: &str| flags.split_whitespace().map(str::to_owned).collect();
-    let lease = format!("--lease {lease_ms}ms");
     let spread = if arguments.spread { SPREAD_FLAGS } else { "" };
     Ok(Options {
         nodes: arguments.nodes,
         indexers: arguments.indexers,
         latency: Latency::REFERENCE,
         environment: vec![("FRESHET_SPONSORS".into(), arguments.sponsors.to_string())],
-        node_flags: words(&format!(
-            "{NODE_FLAGS} --backlog-limit {BACKLOG_LIMIT} {lease} {spread}"
-        )),
-        indexer_flags: words(&format!("{INDEXER_FLAGS} {lease}")),
+        node_flags: words(&format!("{NODE_FLAGS} --backlog-limit {BACKLOG_LIMIT} {spread}")),
+        indexer_flags: words(INDEXER_FLAGS),
         ..Options::new(arguments.freshet.clone().map_or_else(build_freshet, Ok)?, data)
     })
 }

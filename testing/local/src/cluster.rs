@@ -51,7 +51,7 @@ pub struct Options {
     pub latency: Latency,
     /// Replaces the key that is made up on the first run and kept in `data`.
     pub api_key: Option<String>,
-    /// Whether nodes get `--exclusive-name`, and so take sponsors. The promise always holds here.
+    /// Whether nodes get `--exclusive-name`. The promise always holds here.
     pub has_exclusive_names: bool,
     /// Further arguments for every `freshet node`.
     pub node_flags: Vec<String>,

@@ -13,8 +13,6 @@ use crate::{Incarnation, Member, Roster, Sponsorship, View};
 
 /// With two, any two processes may vanish together and hold up no write.
 pub(super) const QUORUM: usize = 2;
-/// A process with a longer lease reads the roster too seldom to stay fit to answer.
-const MAX_SPONSORS_LEASE: Duration = Duration::from_secs(2);
 
 /// A node that has drawn no ticket for this long gives its sponsors up, so that its loss needs no fence.
 const IDLE_AFTER: Duration = Duration::from_mins(5);
@@ -160,7 +158,6 @@ fn candidates(roster: &Roster, node: Incarnation) -> Vec<&Member> {
     let sponsored = roster.sponsored_beside(node);
     let is_candidate = |it: &&Member| {
         it.incarnation != node
-            && it.lease.is_none_or(|lease| lease <= MAX_SPONSORS_LEASE)
             && sponsored.get(&it.incarnation).is_none_or(|count| *count < MAX_SPONSORED)
     };
     roster.members.iter().filter(is_candidate).collect()

@@ -44,7 +44,7 @@ impl Fencing {
         }
         let since = |it| (it, self.evicted_at.get(&it).copied().unwrap_or(now));
         self.evicted_at = roster.former_members.iter().map(|it| since(it.incarnation)).collect();
-        self.disowned.retain(|it| !matches!(view.standing(*it), Standing::Evicted { .. }));
+        self.disowned.retain(|it| !matches!(view.standing(*it), Standing::Evicted));
         self.struck.extend(roster.unfenced().filter_map(|it| Some((it.node, view.me?))));
         self.struck.retain(|(node, sponsor)| {
             roster.sponsorship(*node).is_some_and(|it| it.sponsors.contains(sponsor))
@@ -57,7 +57,7 @@ impl Fencing {
     }
 
     pub(super) fn knows_of_eviction(&self, view: &View, node: Incarnation) -> bool {
-        self.disowned.contains(&node) || matches!(view.standing(node), Standing::Evicted { .. })
+        self.disowned.contains(&node) || matches!(view.standing(node), Standing::Evicted)
     }
 
     /// `sponsor` has given its word that it knows of the eviction of `node`.

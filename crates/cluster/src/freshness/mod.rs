@@ -7,10 +7,11 @@
 //! - **A roll call.** The roster names a few other processes as the node's *sponsors*. A quorum of them,
 //!   called after the ticket was drawn, say that they know of no eviction. Nobody claims an evicted node's
 //!   namespaces until it is [fenced](fencing), which means that no such quorum is left.
-//! - **A read of the roster** that shows the node, and was sent after the ticket was drawn, or at most one
-//!   [lease] before. It needs a *clearance* beside it, in case an older roster was put back.
+//! - **A read of the roster** that shows the node, and was *sent* after the ticket was drawn. A reply may
+//!   have been delayed until after the eviction. It needs a *clearance* beside it, in case an older roster
+//!   was put back.
 //!
-//! Only a lease trusts a clock. Elsewhere, time merely withholds a proof or chooses whom to ask.
+//! Neither trusts a clock. Time merely withholds a proof, or chooses whom to ask.
 //!
 //! [`Freshness`] holds the whole rule, and does no I/O. It is told of evidence, and says what is covered
 //! and what to ask next.
@@ -18,9 +19,9 @@
 mod choice;
 pub(crate) mod evidence;
 pub(crate) mod fencing;
-pub(crate) mod lease;
 pub(crate) mod operator;
 mod roll_call;
+pub(crate) mod schedule;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -33,9 +34,9 @@ use freshet_host::Instant;
 
 use self::choice::{QUORUM, Wishes};
 use self::fencing::Fencing;
-use self::lease::Lease;
 use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::SponsorCall;
+use self::schedule::Schedule;
 use self::tally::Tally;
 use crate::roster::Change;
 use crate::{FORMAT_5, Incarnation, RosterVersion, Sponsorship, View};
@@ -97,13 +98,13 @@ pub(crate) struct Freshness {
     tally: Tally,
     roll_calls: RollCalls,
     /// When to read the roster.
-    pub(crate) lease: Lease,
+    pub(crate) schedule: Schedule,
     pub(crate) fencing: Fencing,
 }
 
 /// Evidence.
 impl Freshness {
-    pub(crate) fn new(lease: Duration, wanted_sponsors: usize, now: Instant) -> Self {
+    pub(crate) fn new(wanted_sponsors: usize, now: Instant) -> Self {
         Self {
             me: None,
             shown: None,
@@ -117,7 +118,7 @@ impl Freshness {
             wishes: Wishes::new(wanted_sponsors, now),
             tally: Tally::default(),
             roll_calls: RollCalls::default(),
-            lease: Lease::new(lease, now),
+            schedule: Schedule::new(now),
             fencing: Fencing::default(),
         }
     }
@@ -145,7 +146,7 @@ impl Freshness {
             let beside = view.roster.members.iter().filter(|it| it.machine.as_ref() == machine);
             self.frozen_with_us = beside.map(|it| it.incarnation).collect();
         }
-        self.lease.on_members(view.roster.members.len());
+        self.schedule.on_members(view.roster.members.len());
         self.wishes.on_view(view, now);
         self.fencing.on_view(view, now);
     }
@@ -177,7 +178,7 @@ impl Freshness {
 
     /// This process did not run for `stall`.
     pub(crate) fn on_stall(&mut self, stall: Duration, now: Instant) {
-        self.lease.on_stall(stall, now);
+        self.schedule.on_stall(stall, now);
     }
 
     pub(crate) fn on_pause(&mut self, ended: Instant) {
@@ -205,12 +206,10 @@ impl Freshness {
     /// Marks this moment, and has its proof asked for.
     pub(crate) fn draw(&mut self, now: Instant) -> Ticket {
         self.wishes.on_request(now);
-        let first_need = if self.me.is_some_and(|me| self.is_listed(me, now)) {
-            Need::Nothing
-        } else if self.can_call(now) {
+        let first_need = if self.can_call(now) {
             Need::RollCall
         } else {
-            self.lease.want_proof_at(now);
+            self.schedule.want_proof_at(now);
             Need::RosterRead
         };
         Ticket { number: self.roll_calls.draw(now), drawn: now, first_need }
@@ -238,9 +237,10 @@ impl Freshness {
         has_quorum || self.is_listed(me, ticket.drawn)
     }
 
-    /// Whether `me` was in the latest roster less than one lease before `asked`, or later.
+    /// Whether `me` was in the latest roster at some moment after `asked`.
     pub(crate) fn is_listed(&self, me: Incarnation, asked: Instant) -> bool {
-        let covers = |sent: Option<Instant>| sent.is_some_and(|it| self.lease.covers(it, asked));
+        // Strictly after, so that a clock that stands still proves nothing.
+        let covers = |sent: Option<Instant>| sent.is_some_and(|sent| asked < sent);
         self.me == Some(me) && covers(self.cleared) && covers(self.shown)
     }
 
@@ -256,7 +256,7 @@ impl Freshness {
 
     /// Whether a query would be answered without unusual delay.
     pub(crate) fn is_ready(&self, now: Instant) -> bool {
-        self.shown.is_some_and(|sent| self.lease.is_current(sent, now))
+        self.shown.is_some() && self.schedule.is_answered(now)
     }
 
     pub(crate) fn blind_spots(&self) -> u64 {

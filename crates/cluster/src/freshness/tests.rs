@@ -25,7 +25,7 @@ impl Process {
     fn new(token: u64, sponsors: usize, roster: Roster) -> Self {
         let (name, now) = (founder(token), Instant::after_boot(ms(1_000)));
         let view = View::new(None, roster, Some(name), now);
-        let mut freshness = Freshness::new(Duration::ZERO, sponsors, now);
+        let mut freshness = Freshness::new(sponsors, now);
         freshness.on_view(&view, now, now);
         freshness.on_shown(now);
         Self { name, freshness, view, now }

@@ -17,7 +17,7 @@ use crate::{Incarnation, Role, View};
 
 /// A reading that is older leaves too much room for the drift of clocks.
 pub(crate) const MAX_READING_AGE: Duration = Duration::from_secs(1);
-/// Bounds the calls of one round. It is more than the busy nodes that a cluster without a lease can have.
+/// Bounds the calls of one round.
 const MAX_RENEWED: usize = 64;
 /// What a freeze of a second still shows of itself, after drift and round trips are allowed for.
 const MIN_LOST_TIME: Duration = Duration::from_millis(400);
@@ -49,7 +49,7 @@ impl PeerClocks {
             return false; // A later reply has overtaken it.
         };
         let ours = now - before.map_or(now, |it| it.asked);
-        // The same margin as a quarantine has, for one clock that is slow and one that is fast.
+        // The margin covers one clock that is 10% slow and one that is 10% fast.
         let was_frozen = theirs >= ours + ours / 4 + MIN_LOST_TIME;
         if was_frozen {
             // Each of the others would show the same freeze again.

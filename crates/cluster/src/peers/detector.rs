@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
-use crate::freshness::lease::Reach;
+use crate::freshness::schedule::Reach;
 use crate::peers::stall::AdaptiveTimeout;
 
 pub(crate) const WITNESSES: usize = 3;

@@ -9,7 +9,7 @@
 //! can strike anywhere, which is why every stage that can hold a change asks again before it passes
 //! the change on, from the listener to the sequencer. Reads need no such rule.
 //!
-//! If the clock stood still too, only others can show the pause. So a process without a lease reads
+//! If the clock stood still too, only others can show the pause. So a process reads
 //! [a peer's clock](crate::peers::clocks) before it passes a change on, and counts its own eviction as a
 //! pause. Owners also refuse the changes that it passes on under an evicted incarnation.
 

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | *watched*: the next two in the ring, and any in doubt | every 150 ms | evicting it, and our own health |
 //! | whose link is in use or bad | every 400 ms | detours |
-//! | one of the next 64 nodes, if we have no lease | every 400 ms | its clock |
+//! | one of the next 64 nodes | every 400 ms | its clock |
 //!
 //! A watched peer also gets a large ping every 2 s, which evicts nobody.
 
@@ -62,15 +62,11 @@ pub(crate) struct PeerTable {
     peers: BTreeMap<Incarnation, Peer>,
     pub(crate) witnessed: Witnessed,
     /// `None` if this process trusts its own clock.
-    pub(crate) clocks: Option<PeerClocks>,
+    pub(crate) clocks: PeerClocks,
 }
 
 /// What is fed in.
 impl PeerTable {
-    pub(crate) fn new(trusts_clock: bool) -> Self {
-        Self { clocks: (!trusts_clock).then(PeerClocks::default), ..Self::default() }
-    }
-
     pub(crate) fn on_view(&mut self, view: &View, now: Instant) {
         let is_reborn = std::mem::replace(&mut self.me, view.me) != view.me;
         let members = view.roster.members.iter().map(|member| member.incarnation);
@@ -90,10 +86,8 @@ impl PeerTable {
             Some(me) => self.ring.sort_by_key(|member| member.token.wrapping_sub(me.token)),
             None => self.ring.clear(),
         }
-        if let Some(clocks) = &mut self.clocks {
-            let wanted = clocks.on_view(view);
-            self.peers.iter_mut().for_each(|(it, peer)| peer.is_clock_wanted = wanted.contains(it));
-        }
+        let wanted = self.clocks.on_view(view);
+        self.peers.iter_mut().for_each(|(it, peer)| peer.is_clock_wanted = wanted.contains(it));
     }
 
     /// `peer` has answered a call of any kind.

@@ -15,7 +15,7 @@ use freshet_host::Host;
 use futures::future::join_all;
 
 use super::challenge::{self, Verdict};
-use super::{pulse, roster_floor};
+use super::roster_floor;
 use crate::{ROSTER_KEY, Roster, RosterVersion, Secret, Transport};
 
 /// How long each member of the copied roster has to answer.
@@ -85,13 +85,9 @@ pub async fn adopt(
         _ => Roster {
             features: features.iter().map(|feature| feature.name.into()).collect(),
             was_upgraded: true,
-            ..Roster::empty(Duration::ZERO, Secret::random(host), bucket.location())
+            ..Roster::empty(Secret::random(host), bucket.location())
         },
     };
-    // A roster that was lost or is old does not say for how long a node that survives may answer.
-    if force {
-        copied.lease = copied.lease.max(pulse::longest_lease(bucket).await?);
-    }
     // The floor stays until a process replaces it, and must not make the new roster look old.
     let (floor, were_on) = roster_floor::read_any(bucket).await?.unzip();
     let named = newest_owner.max(floor).unwrap_or(copied.version);

@@ -148,7 +148,7 @@ pub(super) async fn ask(
     decode(&shared.host.timeout(limit, call).await.ok()?.ok()?).ok()
 }
 
-/// Fails if this process may have stood still `since` it got a change for `callee`. Without a lease, that
+/// Fails if this process may have stood still `since` it got a change for `callee`. That
 /// takes a look at one peer's clock, in case ours stood still too. All the changes that came before a look
 /// was asked for share it.
 async fn check_not_paused(
@@ -158,7 +158,7 @@ async fn check_not_paused(
 ) -> Result<(), CallError> {
     let reading = {
         let (mut state, now) = shared.lock();
-        let peer = state.peers.clocks.as_ref().and_then(|clocks| clocks.best_for(callee, now));
+        let peer = state.peers.clocks.best_for(callee, now);
         peer.map(|peer| {
             let read = read_clock(shared.clone(), peer, state.clock_checks.next_due);
             let start = || spawn_near_links(shared, read).shared();
@@ -206,7 +206,7 @@ pub(super) async fn uptime_of(shared: &Shared, member: Incarnation) -> Option<Du
 /// Counts it as a pause if the clock of `peer`, which we `asked` for then, has run on without ours.
 pub(super) fn compare_clocks(shared: &Shared, peer: Incarnation, uptime: Duration, asked: Instant) {
     let (mut state, now) = shared.lock();
-    if state.peers.clocks.as_mut().is_some_and(|it| it.shows_freeze(peer, uptime, asked, now)) {
+    if state.peers.clocks.shows_freeze(peer, uptime, asked, now) {
         tracing::warn!("this process was frozen, and its clock with it");
         state.stalls.last_pause = LastPause { ended: now };
     }

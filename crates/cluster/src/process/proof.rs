@@ -16,10 +16,9 @@ pub(super) fn draw(shared: &Shared) -> Ticket {
     let (ticket, held_until) =
         hurrying_reader(shared, |it, now| (it.draw(now), it.held_until(now)));
     match ticket.first_need {
-        Need::Nothing => {}
-        Need::RollCall if held_until.is_some() => {}
-        Need::RollCall => shared.roll_call_wanted.notify_one(),
         Need::RosterRead => count_wait(),
+        _ if held_until.is_some() => {}
+        _ => shared.roll_call_wanted.notify_one(),
     }
     ticket
 }
@@ -27,9 +26,9 @@ pub(super) fn draw(shared: &Shared) -> Ticket {
 /// Makes a `change`, and wakes the reader if that brings its next read forward.
 fn hurrying_reader<T>(shared: &Shared, change: impl FnOnce(&mut Freshness, Instant) -> T) -> T {
     let (mut state, now) = shared.lock();
-    let due = state.freshness.lease.next_read();
+    let due = state.freshness.schedule.next_read();
     let outcome = change(&mut state.freshness, now);
-    if state.freshness.lease.next_read() < due {
+    if state.freshness.schedule.next_read() < due {
         shared.reader_wanted.notify_one();
     }
     outcome
@@ -69,17 +68,14 @@ pub(super) async fn redeem(
     Box::pin(read_until(shared, ticket.drawn, me, deadline, is_covered)).await
 }
 
-/// Waits for a read of the roster that shows `me`, and whose lease has not run out at the time `asked`.
+/// Waits for a read of the roster that shows `me`, and is sent after the call.
 pub(super) async fn by_roster(
     shared: &Shared,
-    asked: Instant,
     me: Incarnation,
     deadline: Instant,
 ) -> Result<(), NoProof> {
+    let asked = shared.host.now();
     let is_listed = |freshness: &Freshness| freshness.is_listed(me, asked);
-    if is_listed(&shared.lock().0.freshness) {
-        return Ok(());
-    }
     count_wait();
     read_until(shared, asked, me, deadline, is_listed).await
 }
@@ -99,7 +95,7 @@ async fn read_until(
             if is_covered() {
                 return Ok(());
             }
-            if let Standing::Evicted { .. } = shared.view.load().standing(me) {
+            if let Standing::Evicted = shared.view.load().standing(me) {
                 return Err(NoProof::Evicted);
             }
             answered.await;
@@ -121,9 +117,9 @@ struct Waiting<'a>(&'a Shared);
 
 impl<'a> Waiting<'a> {
     fn begin(shared: &'a Shared, asked: Instant) -> Self {
-        hurrying_reader(shared, |Freshness { lease, .. }, _| {
-            lease.waiting += 1;
-            lease.want_proof_at(asked);
+        hurrying_reader(shared, |Freshness { schedule, .. }, _| {
+            schedule.waiting += 1;
+            schedule.want_proof_at(asked);
         });
         Self(shared)
     }
@@ -131,6 +127,6 @@ impl<'a> Waiting<'a> {
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.0.lock().0.freshness.lease.waiting -= 1;
+        self.0.lock().0.freshness.schedule.waiting -= 1;
     }
 }

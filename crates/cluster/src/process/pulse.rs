@@ -25,7 +25,6 @@ use freshet_bucket::{Bucket, Precondition, Tag, Unreachable};
 use freshet_format::envelope::{self, Stored};
 use freshet_host::Instant;
 use futures::FutureExt;
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::challenge::Verdict;
@@ -44,7 +43,6 @@ const READS_BEFORE_STOPPING: usize = 2;
 const DELETE_LIMIT: Duration = Duration::from_secs(2);
 /// Between the reads that changes wait for. With the bucket's time limit it bounds those in flight.
 const CHECK_SPACING: Duration = Duration::from_millis(10);
-const PULSES_PER_PAGE: usize = 100;
 
 const MISSING: &str = "this process's pulse is gone, and no peer has its own. If the endpoint leads \
     to a copy of the bucket, mend that. If `roster-pulses/` was only deleted, restart any one process";
@@ -52,7 +50,7 @@ const MISSING: &str = "this process's pulse is gone, and no peer has its own. If
 #[derive(Serialize, Deserialize)]
 struct Beat {
     count: u64,
-    /// The process's own, in case the roster that says so is lost.
+    /// Always zero. A build without `format-8` cannot read a pulse that lacks it.
     lease: Duration,
 }
 
@@ -130,7 +128,7 @@ impl Pulse {
         let key = key(shared.first_token);
         self.sent += 1;
         let when = self.tag.clone().map_or(Precondition::Absent, Precondition::Matches);
-        let beat = envelope::encode(&Beat { count: self.sent, lease: shared.trusted_lease });
+        let beat = envelope::encode(&Beat { count: self.sent, lease: Duration::ZERO });
         if let Ok(tag) = shared.bucket.put_once(&key, beat, when).await {
             self.go_on_from(shared, self.sent, Some(tag));
             absence::note_beat(shared);
@@ -213,17 +211,4 @@ pub async fn retire_pulses(bucket: &Bucket, pulses: &[(String, Bytes)]) -> Resul
     };
     retired_pulses::add(bucket, pulses.iter().filter_map(count).collect()).await?;
     bucket.delete(&Vec::from_iter(pulses.iter().map(|(key, _)| key.clone()))).await
-}
-
-/// The longest lease of any process that has not stopped in good order, and so may still be answering.
-pub(super) async fn longest_lease(bucket: &Bucket) -> Result<Duration, Unreachable> {
-    let (mut longest, mut after) = (Duration::ZERO, None);
-    loop {
-        let mut page = bucket.list(PULSES_PREFIX, after.as_deref(), PULSES_PER_PAGE).await?;
-        let objects = try_join_all(page.iter().map(|it| bucket.get(&it.key))).await?;
-        let beats = objects.iter().flatten().flat_map(|it| envelope::decode::<Beat>(&it.body));
-        longest = beats.map(|beat| beat.lease).fold(longest, Duration::max);
-        let Some(last) = page.pop() else { return Ok(longest) };
-        after = Some(last.key);
-    }
 }

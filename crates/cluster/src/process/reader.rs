@@ -1,4 +1,4 @@
-//! Reads the roster on the lease's schedule.
+//! Reads the roster on its [schedule](crate::freshness::schedule).
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -6,29 +6,22 @@ use std::sync::Arc;
 use freshet_host::Instant;
 
 use super::roster_floor;
-use super::state::{Shared, State, Trust};
+use super::state::{Shared, Trust};
 use crate::{ROSTER_KEY, Roster};
 
 pub(super) async fn run(shared: Arc<Shared>) {
     loop {
         let due = {
             let (mut state, now) = shared.lock();
-            if now >= state.freshness.lease.next_read() {
-                let has_lapsed =
-                    !shared.trusted_lease.is_zero() && !is_leased(&shared, &state, now);
+            if now >= state.freshness.schedule.next_read() {
                 let has_sponsors = state.freshness.has_quorum_of_sponsors();
-                let needs_floor = state.freshness.lease.on_send(has_lapsed, has_sponsors, now);
+                let needs_floor = state.freshness.schedule.on_send(has_sponsors, now);
                 shared.host.detach(renew(shared.clone(), now, needs_floor));
             }
-            state.freshness.lease.next_read()
+            state.freshness.schedule.next_read()
         };
         let _ = shared.host.until(due, shared.reader_wanted.notified()).await;
     }
-}
-
-/// Whether a lease is in force at `now`.
-fn is_leased(shared: &Shared, state: &State, now: Instant) -> bool {
-    shared.view.load().me.is_some_and(|me| state.freshness.is_listed(me, now))
 }
 
 /// Renews the proof, and its [clearance](roster_floor).
@@ -40,11 +33,8 @@ async fn renew(shared: Arc<Shared>, sent: Instant, needs_floor: bool) {
         if is_sound && matches!(lacks_floor, Ok(true)) {
             roster_floor::replace(&shared).await;
         }
-    } else if read(&shared).await {
-        let (mut state, now) = shared.lock();
-        if is_leased(&shared, &state, now) {
-            shared.clear(&mut state, sent);
-        }
+    } else {
+        read(&shared).await;
     }
 }
 

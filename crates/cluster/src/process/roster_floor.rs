@@ -8,9 +8,6 @@
 //! Nobody swaps the roster without reading the floor first. An old roster that was built on would catch
 //! up with the floor, and would then pass for the latest.
 //!
-//! A lease spares the clearance its read for as long as it never runs out. A successor acknowledges nothing until
-//! it has seen the eviction after its quarantine, by when the lease would have run out.
-//!
 //! A floor that is missing, damaged, another cluster's or lower than it was cannot rule a rollback out.
 //! Refusing then would let one stray object stop a sound cluster. So it counts as a *blind spot*, after
 //! which each owner looks at its head before it answers. Such a floor is replaced by one with a new

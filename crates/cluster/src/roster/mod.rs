@@ -5,6 +5,7 @@
 //! names the version that admitted it, and a process that was evicted can only join as a new one.
 
 pub(crate) mod features;
+mod old_lease;
 pub(crate) mod placement;
 pub(crate) mod sponsorship;
 pub(crate) mod view;
@@ -127,7 +128,7 @@ pub struct Member {
     /// The memory that an indexer has for its jobs. Owners size merges by the least.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory_bytes: Option<u64>,
-    /// The lease that it trusts. A member of an older build does not say, and may trust the roster's.
+    /// Zero, unless it is of an older build. One that does not say may trust [the roster's](Roster::lease).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lease: Option<Duration>,
     /// What a newer version added, to be written back as it was.
@@ -166,8 +167,8 @@ impl Secret {
 pub struct Roster {
     /// Raised by every change.
     pub version: RosterVersion,
-    /// What successors wait out. It is at least the lease of every member, and of every evicted one
-    /// whose lease may still be running: the swap that admits a member raises it.
+    /// The longest time for which a process of an older build, even an evicted one, may answer after one
+    /// read of the roster. See [`View::wait_for_lease`](crate::View::wait_for_lease).
     pub lease: Duration,
     /// No node deletes an object sooner than this after the last head that needed it. Fixed when
     /// the cluster is created.
@@ -229,8 +230,8 @@ pub(crate) enum Change {
     Weigh { member: Incarnation, weight: u32 },
     /// Takes a member's weight away, unless by then it is the last of its role to have any.
     Withdraw { member: Incarnation },
-    /// Lowers the roster's lease to what the members of the version `seen` need. Its author has known
-    /// that version for a quarantine. That says nothing of a later one, so only that one is changed.
+    /// Lowers the roster's lease to what the members of the version `seen` need. Its author has
+    /// waited that lease out since. That says nothing of a later one, so only that one is changed.
     ShortenLease { seen: RosterVersion, lease: Duration },
     /// Sets the sponsors of the member that asks for it, if this is its record's next revision.
     Sponsor(Sponsorship),
@@ -242,11 +243,11 @@ pub(crate) enum Change {
 
 impl Roster {
     /// What precedes a new cluster's first version. It is never stored.
-    pub(crate) fn empty(lease: Duration, secret: Secret, location: String) -> Self {
+    pub(crate) fn empty(secret: Secret, location: String) -> Self {
         let (version, members) = (RosterVersion(0), Vec::new());
         Self {
             version,
-            lease,
+            lease: Duration::ZERO,
             grace: Duration::ZERO,
             secret,
             location,
@@ -425,7 +426,8 @@ pub(crate) mod tests {
 
     /// Version 1, with a lease of a second and members `node-0`, ... whose tokens are 0, ...
     pub(crate) fn roster_of(count: u64) -> Roster {
-        let empty = Roster::empty(Duration::from_secs(1), Secret([0; 32]), "s3://b".into());
+        let empty = Roster::empty(Secret([0; 32]), "s3://b".into());
+        let empty = Roster { lease: Duration::from_secs(1), ..empty };
         let changes: Vec<_> = (0..count).map(|n| admit(&format!("node-{n}"), n, &empty)).collect();
         empty.after(&changes, 0, 0).unwrap()
     }
@@ -471,7 +473,7 @@ pub(crate) mod tests {
             roster_of(2).adopted(RosterVersion(0), "s3://copy".into(), Secret([1; 32]), 0);
         let view = View::new(None, adopted, None, Instant::default());
         for owner in [founder(0), Incarnation { admitted: RosterVersion(1_000_000), token: 7 }] {
-            assert!(matches!(view.standing(owner), crate::Standing::Evicted { .. }));
+            assert!(matches!(view.standing(owner), crate::Standing::Evicted));
         }
     }
 

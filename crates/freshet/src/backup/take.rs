@@ -18,7 +18,7 @@ pub struct Arguments {
     #[arg(long, value_name = "URL")]
     to: String,
     /// Afterwards, remove the backups that are older than this, such as 30d, but never the newest [default: keep all].
-    #[arg(long, value_name = "TIME", value_parser = units::lease)]
+    #[arg(long, value_name = "TIME", value_parser = units::period)]
     keep: Option<Duration>,
     #[command(flatten)]
     chosen: Chosen,

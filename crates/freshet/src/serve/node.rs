@@ -19,7 +19,7 @@ use super::budget::{Budget, check_size, default_cache_bytes};
 use super::{Member, MemberArguments};
 use crate::{allocator, process, units};
 
-/// Those threads talk to the bucket, and run the tasks of the lease and of namespaces.
+/// Those threads talk to the bucket, and run the tasks of membership and of namespaces.
 const CORES_FOR_A_TASK_THREAD: usize = 4;
 
 /// The flags of `freshet node`.
@@ -62,12 +62,12 @@ pub struct NodeArguments {
     #[arg(default_value = units::duration_text(Settings::default().grace))]
     grace: Duration,
     /// How soon deleted rows leave the bucket.
-    #[arg(long, env = "FRESHET_PURGE_WITHIN", value_name = "DURATION", value_parser = units::lease)]
+    #[arg(long, env = "FRESHET_PURGE_WITHIN", value_name = "DURATION", value_parser = units::period)]
     #[arg(default_value = units::duration_text(Settings::default().purge_within))]
     purge_within: Duration,
     /// How long each namespace's past is kept, so that a copy can be taken as of any time in it. Deleted rows
     /// then stay for that much longer. Without it, only a namespace's deletion can be undone, for 15 minutes.
-    #[arg(long, env = "FRESHET_RETENTION", value_name = "DURATION", value_parser = units::lease)]
+    #[arg(long, env = "FRESHET_RETENTION", value_name = "DURATION", value_parser = units::period)]
     retention: Option<Duration>,
     /// How long the node keeps a namespace that nobody uses.
     #[arg(long, env = "FRESHET_IDLE_RELEASE", value_name = "DURATION", value_parser = units::duration)]
@@ -172,7 +172,6 @@ impl NodeArguments {
             max_body_bytes: self.max_body,
             requires_idempotency_key: self.require_idempotency_key,
         };
-        self.member.sponsors.advise(config.lease);
         let sponsors = self.member.sponsors.settings(self.cache_dir.as_deref());
         let records = self.audit.settings(config.name.clone());
         let cluster = ClusterConfig { grace: self.grace, sponsors, ..config };

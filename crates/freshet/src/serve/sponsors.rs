@@ -1,5 +1,6 @@
-//! The flags that say how the end of a lost node becomes known, and so whether a node takes sponsors.
+//! The flags that say how the end of a lost node becomes known, and how many sponsors a node takes.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,43 +18,39 @@ const MAX_SPONSORS: i64 = 5;
 #[derive(clap::Args)]
 pub(super) struct SponsorArguments {
     /// Promise that this process starts only when every earlier one of its name has ended, as under
-    /// systemd or in a StatefulSet. A node then takes sponsors.
-    // Sponsors spare each warm query a round trip to the bucket. It is off because only the operator
-    // can make the promise, and without one a cluster that loses most of its machines would wait for
-    // `freshet fence`. Turn it on wherever names are stable. See journal/evidence.md.
+    /// systemd or in a StatefulSet.
+    // With it, machines that are replaced under the same names need no `freshet fence`. It is off because
+    // only the operator can make the promise. Turn it on wherever names are stable. See journal/evidence.md.
     #[arg(long, env = "FRESHET_EXCLUSIVE_NAME", value_name = "BOOL", default_value_t = false)]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     exclusive_name: bool,
     /// Take a lost process for dead this long after its eviction, and at least 4s. Safe unless a node
-    /// and two of its sponsors are frozen with their clocks. A node then takes sponsors.
+    /// and two of its sponsors are frozen with their clocks.
     // With it a cluster recovers from any loss with no operator. It is off because it trusts clocks.
     // Turn it on where lost machines never return, as in an autoscaling group. See journal/evidence.md.
     #[arg(long, env = "FRESHET_PRESUME_DEAD_AFTER", value_name = "DURATION")]
-    #[arg(value_parser = units::lease)]
+    #[arg(value_parser = units::period)]
     presume_dead_after: Option<Duration>,
-    /// How many other processes a node asks whether it has been replaced. With 0 and no lease, each
-    /// query waits for the bucket [default: 3 under --exclusive-name or --presume-dead-after, else 0].
+    /// How many other processes a node asks whether it has been replaced. With 0, each query waits
+    /// for the bucket, and no loss of nodes ever needs `freshet fence`.
     #[arg(long, env = "FRESHET_SPONSORS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u8).range(..=MAX_SPONSORS))]
-    sponsors: Option<u8>,
+    #[arg(default_value_t = USUAL_SPONSORS)]
+    sponsors: u8,
+    #[arg(long, env = "FRESHET_LEASE", hide = true, value_parser = refuse_lease)]
+    lease: Option<Infallible>,
+}
+
+/// Even a lease of zero is refused, since it used to go with having no sponsors.
+fn refuse_lease(_: &str) -> Result<Infallible, &'static str> {
+    Err(
+        "there are no leases any more: remove --lease, FRESHET_LEASE or `lease` from the settings. \
+         A node asks its sponsors instead, which is as fast and trusts no clock. To read the roster for \
+         each query, give --sponsors 0. See docs/operating/failures.md",
+    )
 }
 
 impl SponsorArguments {
-    fn count(&self) -> Option<u8> {
-        let can_recover = self.exclusive_name || self.presume_dead_after.is_some();
-        self.sponsors.or(can_recover.then_some(USUAL_SPONSORS))
-    }
-
-    /// Says how to be fast, unless the operator has made a choice.
-    pub(super) fn advise(&self, lease: Duration) {
-        if self.count().is_none() && lease.is_zero() {
-            tracing::warn!(
-                "each query will wait for a read of the bucket. To avoid that, give --exclusive-name \
-                 or --presume-dead-after: see `freshet node --help`"
-            );
-        }
-    }
-
     pub(super) fn settings(&self, cache_folder: Option<&Path>) -> SponsorSettings {
         let evidence =
             LocalEvidence::gather(cache_folder, self.exclusive_name, self.presume_dead_after);
@@ -61,7 +58,7 @@ impl SponsorArguments {
         // The folder's lock must last until the process has exited.
         std::mem::forget(evidence.clone());
         SponsorSettings {
-            count: self.count().unwrap_or(0).into(),
+            count: self.sponsors.into(),
             machine: evidence.machine(),
             place: evidence.place(),
             presumes_death: self.presume_dead_after.is_some(),

@@ -56,7 +56,7 @@ use crate::state::State;
 /// If the owner answers no question for this long, the bucket is probed as well. It is far more than a
 /// round trip between peers, and far less than one to the bucket.
 const PROBE_AFTER: Duration = Duration::from_millis(40);
-/// The same for an owner that may be reading the bucket first, as one with no lease and no sponsors does.
+/// The same for an owner that may be reading the bucket first, as one with no sponsors does.
 const MAX_PATIENCE: Duration = Duration::from_millis(300);
 /// A query that waits for a probe repeats a failed question this often, in case there is a new owner.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
@@ -293,7 +293,7 @@ impl Follower {
         let has_sponsors = |owner| {
             cluster.view().roster.sponsorship(owner).is_some_and(|it| !it.sponsors.is_empty())
         };
-        let is_proof_quick = cluster.has_lease() || self.owner().is_some_and(has_sponsors);
+        let is_proof_quick = self.owner().is_some_and(has_sponsors);
         let patience = if is_proof_quick { PROBE_AFTER } else { MAX_PATIENCE };
         let arrived = host.now();
         loop {

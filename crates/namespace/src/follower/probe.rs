@@ -1,4 +1,4 @@
-//! Probing the bucket: finding all that a follower may lack, without the owner and without a lease.
+//! Probing the bucket: finding all that a follower may lack, without the owner.
 //!
 //! 1. Read the log onward from the confirmed position to its first empty slot. Every write that was
 //!    acknowledged before then is confirmed, or is among the entries found, which are *in doubt*.
@@ -9,9 +9,7 @@
 //! The log must reach as far as the floor, and any [later entries](super::lookahead), show it to go.
 //! And it must leave each epoch just where the head records that to end.
 //!
-//! In that order it assumes nothing about clocks, and takes two round trips. Nothing is collected
-//! until a grace period after the head has passed it, so the reads may also go side by side, if
-//! they end well within that period. A process that trusts no clock keeps the order.
+//! In that order it assumes nothing about clocks, and takes two round trips.
 //!
 //! Probes overlap, and the entries in doubt may be large. So a probe only peeks at each slot, and all
 //! probes share one copy of each entry: the one that was fed, or else one download. That begins only
@@ -172,19 +170,9 @@ impl Prober {
         from: Position,
         expected: usize,
     ) -> Result<(Onward<Peeked>, Arc<Head>, Position), Error> {
-        let context = self.knowledge.replica.context();
-        let (host, limit) = (&context.host, context.cluster.trusted_grace() / 2);
         let log = self.knowledge.peek(from, expected, 0);
-        let began = host.now();
         let (log, head) = futures::try_join!(log, self.read_head())?;
-        let stored_end = head.stored_end();
-        if host.now() - began < limit {
-            return Ok((log, head, stored_end));
-        }
-        if !limit.is_zero() {
-            metrics::counter!("freshet_follower_slow_probes_total").increment(1);
-        }
-        Ok((log, self.read_head().await?, stored_end))
+        Ok((log, self.read_head().await?, head.stored_end()))
     }
 
     /// The head, unless our endpoint has come to lead to a copy of the bucket, whose log ends too soon.

@@ -68,11 +68,11 @@ impl<'a> Leaving<'a> {
     /// the successor, and then ends the tenure.
     pub async fn hand_over(&mut self, head: Head, ask: AskSuccessor) -> Result<SavedHead, Error> {
         let Tenure { replica, incarnation, fence, .. } = self.tenure;
-        let successor = head.owner.filter(|it| it != incarnation).expect("it names another node");
+        assert!(head.owner.is_some_and(|it| it != *incarnation), "it names another node");
         if !replica.is_serving() {
             return Err(no_longer_owner());
         }
-        fence.begin_overlap(successor, ask);
+        fence.begin_overlap(ask);
         // A swap that fails has ended the tenure, and so has stopped the replica too.
         self.tenure.swap_head(&mut self.saved, head).await?;
         replica.stop();

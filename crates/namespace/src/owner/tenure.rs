@@ -1,7 +1,7 @@
 //! One node's ownership of one namespace, for one epoch.
 //!
-//! A tenure begins only once the claim has succeeded, earlier epochs are sealed and the quarantine is
-//! over. Its end is final: to serve again, the node must claim a new epoch.
+//! A tenure begins only once the claim has succeeded, and earlier epochs are sealed.
+//! Its end is final: to serve again, the node must claim a new epoch.
 //!
 //! A follower may read a head before the owner hears that it was saved. So from sending a swap that
 //! raises the generation until it has applied it, the owner is *silent*: it gives no reply that is
@@ -218,11 +218,6 @@ impl Tenure {
     pub(crate) fn has_sealed(&self, slot: Position) -> bool {
         let is_end = |end| slot == end || slot > end && slot == slot.epoch.start();
         slot.epoch < self.epoch && self.inherited_end.is_some_and(is_end)
-    }
-
-    /// Whether the swap of a handover may have been sent.
-    pub fn is_in_overlap(&self) -> bool {
-        self.fence.is_in_overlap()
     }
 
     /// Fails while the owner must be silent. Call it *before* reading the state for a reply.

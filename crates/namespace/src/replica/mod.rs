@@ -7,7 +7,7 @@
 //! - a *preview* of a namespace that is opening, which lacks the log and can only
 //!   make a [dry run](Replica::dry_run) of a query;
 //! - the final state of a handover, which waits to hear that the handover took place;
-//! - the owner's own copy, for which its lease vouches;
+//! - the owner's own copy, for which its proof vouches;
 //! - a *follower's* copy, for which the owner or the bucket vouches, anew for each query;
 //! - a [released](crate::released) namespace, for which a read of its head vouches, for one query.
 //!

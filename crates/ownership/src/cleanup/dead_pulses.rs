@@ -21,7 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::cleanup::census::is_oldest_node;
 use crate::cleanup::dead_probes;
 
-/// Far longer than any lease, which is what a pulse tells whoever replaces a lost roster.
+/// A pulse that has not changed for this long is taken for a dead process's.
 const PERIOD: Duration = Duration::from_secs(3600);
 const CONCURRENT_READS: usize = 32;
 

@@ -5,7 +5,7 @@
 //! 2. The owner swaps in a head that is its release and the successor's claim at once. It answers
 //!    queries until it hears that this was saved, [within limits](freshet_namespace::Leaving).
 //! 3. `Accept`: the owner has stopped, and the successor starts. Queries wait for this one call.
-//!    Without it, the successor learns of the swap from the head and sits out a quarantine.
+//!    Without it, the successor learns of the swap from the head.
 //!
 //! Any of the messages may be lost, late or repeated.
 
@@ -48,9 +48,8 @@ pub(crate) async fn hand_over(
     let end_of_log = leaving.end_of_log();
     let inheritance = inheritance(owned, successor, stays);
 
-    let lease = context.cluster.trusted_lease();
     let prepare =
-        Prepare { head: head.clone(), end_of_log, inheritance: inheritance.clone(), lease };
+        Prepare { head: head.clone(), end_of_log, inheritance: inheritance.clone(), lease: None };
     let prepare = peer::ask(context, successor, Message::Prepare(name.clone(), prepare));
     let is_mirrored = head.mirrors(end_of_log.epoch);
     let sealed =
@@ -116,8 +115,8 @@ pub(crate) async fn prepare(
     if head.owner.is_none() || head.owner != context.cluster.view().me {
         return Err(unavailable("the head is for another incarnation"));
     }
-    // Our roster is older than the owner's admission, so our quarantine might end before its overlap.
-    if context.cluster.view().roster.lease < lease {
+    // Our roster is older than the owner's admission, so we might not wait for its lease.
+    if Some(context.cluster.view().roster.lease) < lease {
         return Err(unavailable("the roster does not show the owner's lease yet"));
     }
     let follower = registry.follower(name).ok_or_else(|| unavailable("there is no follower"))?;
@@ -147,8 +146,7 @@ pub(crate) async fn still_waiting(
         .redeem(cluster.draw_ticket(), me, host.now() + PAUSE_LIMIT)
         .await
         .map_err(unavailable)?;
-    // The owner that asks trusts no clock.
-    if cluster.has_lease() || cluster.blind_spots() != blind_spots {
+    if cluster.blind_spots() != blind_spots {
         return Err(no_longer_owner());
     }
     Ok(())

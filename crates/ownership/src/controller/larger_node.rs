@@ -30,7 +30,7 @@ pub(crate) async fn pass_on(registry: &Arc<Registry>, owned: &Owned) -> Result<(
     release(&owned.owner).await?;
     tracing::warn!(namespace = %name, "a namespace is passed to a node with more memory");
     // A follower's question is what has a node claim a namespace for no request.
-    let claim = Message::Confirm { name: name.clone(), may_claim: true, trusts_clocks: false };
+    let claim = Message::Confirm { name: name.clone(), may_claim: true };
     let _ = context.host.timeout(TIME_TO_CLAIM, peer::ask(context, larger, claim)).await;
     Ok(())
 }

@@ -36,10 +36,6 @@ pub(crate) async fn describe(
     asker: Asker,
 ) -> Reply {
     let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
-    // The destination, or the node that its client asked, may trust no clock.
-    if let Err(error) = registry.prove_without_lease(name, deadline).await {
-        return reply_with(error.into());
-    }
     let describe = async move |owned: Arc<Owned>| {
         Ok(match owned.for_request().describe(asker, deadline).await? {
             Source::Present(description) => Reply::Described(description),

@@ -196,21 +196,6 @@ impl Registry {
         }
     }
 
-    /// For a caller that trusts no clock: shows, without our lease, that nobody had taken `name` from
-    /// this node when the call began. Whatever its owner here says afterwards is at least that fresh.
-    pub async fn prove_without_lease(&self, name: &Name, deadline: Instant) -> Result<(), Error> {
-        let cluster = &self.context.cluster;
-        if !cluster.has_lease() {
-            return Ok(());
-        }
-        // Only our clock says that the successor is not serving yet.
-        if self.serving(name).is_some_and(|owned| owned.owner.tenure().is_in_overlap()) {
-            return Err(no_longer_owner());
-        }
-        let me = cluster.view().me.ok_or_else(no_longer_owner)?;
-        cluster.prove_without_lease(me, deadline).await.map_err(unavailable)
-    }
-
     pub fn all_serving(&self) -> Vec<Arc<Owned>> {
         self.all_serving_but(|_| false)
     }
@@ -430,7 +415,7 @@ impl Registry {
         let facts = Facts::gather(head, &view, intent.may_claim, is_unwanted, now);
         let claim = claim::decide(facts).into_claim(name)?;
         // Before the swap, which forgets that owner, and before any of its log is read.
-        if let Some((owner, Standing::Evicted { .. })) = facts.owner {
+        if let Some((owner, Standing::Evicted)) = facts.owner {
             self.fence(name, head, owner, intent.purpose).await?;
         }
         let lacks_floor = head.name.is_some() && head.stored.is_none();
@@ -452,7 +437,7 @@ impl Registry {
         // our claim to it. One that was saved and has been replaced names an evicted incarnation.
         self.prepared.cancel(name);
         let replica = Replica::new(context.clone(), name.clone());
-        // The follower carries on meanwhile, so it can answer during the quarantine.
+        // The follower carries on meanwhile, so it can answer until the claim is done.
         let held = self.follower(name).and_then(|it| it.replica().read(State::clone).ok());
         let held = held.filter(|state| state.can_resume(head));
         if guess.is_some() {
@@ -479,8 +464,7 @@ impl Registry {
     ) -> Result<(), Failure> {
         let context = &self.context;
         let fenced = Box::pin(context.cluster.fence(owner)).await;
-        // With a lease, a follower's probes would trust our clock, which the query's router may not.
-        if fenced.is_err() && purpose != Purpose::Write && !context.cluster.has_lease() {
+        if fenced.is_err() && purpose != Purpose::Write {
             if self.follower(name).is_none() {
                 Box::pin(self.lister.check_without_claim(name, Some(head.clone()))).await?;
             }
@@ -500,15 +484,15 @@ impl Registry {
         self.context.cluster.view().roster.sponsorship(owner).map(|_| follower)
     }
 
-    /// If the head shows a handover to this node, the last owner may still be answering. So this
-    /// gives such a head only after a quarantine, and the caller hopes for that owner's word sooner.
+    /// If the head shows a handover to this node, a last owner with a lease may still be answering. So this
+    /// waits for that, and the caller hopes for that owner's word sooner.
     async fn read_head(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
         let context = &self.context;
         let found = read_current_head(&context.bucket, name)
             .await
             .inspect_err(|error| report_damage(name, error))?;
         if self.prepared.is_shown_by(name, found.as_ref()) {
-            context.host.sleep(context.cluster.view().quarantine()).await;
+            context.host.sleep(context.cluster.view().wait_for_lease()).await;
         }
         Ok(found)
     }

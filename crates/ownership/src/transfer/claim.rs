@@ -4,11 +4,11 @@
 //!
 //! - Its *writes* are stopped by a seal in the first empty slot of its log. Without that, it could
 //!   acknowledge a write that we never replayed.
-//! - Its *reads* are stopped by time: we wait out a quarantine that is longer than its lease. Without
-//!   that, it could answer without a write that we have acknowledged.
+//! - Its *reads* are stopped by its eviction, and the fence that comes before a claim. Without
+//!   those, it could answer without a write that we have acknowledged.
 //!
-//! So the steps are to read the head, [`decide`], swap our name in, replay and seal the earlier
-//! epochs, and sit out the quarantine. Only then does the replica become an [`Owner`].
+//! So the steps are to read the head, [`decide`], swap our name in, and replay and seal the earlier
+//! epochs. Only then does the replica become an [`Owner`].
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -46,7 +46,9 @@ pub(crate) struct Facts {
     pub me: Option<Incarnation>,
     /// Who the head names, and what that same version of the roster says of it.
     pub owner: Option<(Incarnation, Standing)>,
-    pub quarantine: Duration,
+    /// See [`View::wait_for_lease`].
+    pub wait_for_lease: Duration,
+    pub leases_end: Instant,
     /// Placement chose this node.
     pub may_claim: bool,
     /// The namespace holds nothing, and no waiting request would create it.
@@ -66,7 +68,7 @@ pub(crate) enum Decision {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Claim {
     me: Incarnation,
-    quarantine_ends: Instant,
+    serves_from: Instant,
 }
 
 impl Facts {
@@ -82,7 +84,8 @@ impl Facts {
             now,
             me,
             owner: head.owner.map(|owner| (owner, view.standing(owner))),
-            quarantine: view.quarantine(),
+            wait_for_lease: view.wait_for_lease(),
+            leases_end: view.leases_end(),
             may_claim,
             is_unwanted,
         }
@@ -90,27 +93,27 @@ impl Facts {
 }
 
 pub(crate) fn decide(
-    Facts { now, me, owner, quarantine, may_claim, is_unwanted }: Facts,
+    Facts { now, me, owner, wait_for_lease, leases_end, may_claim, is_unwanted }: Facts,
 ) -> Decision {
     let is_ours = me.is_some() && owner.map(|(owner, _)| owner) == me;
-    let quarantine_ends = match owner {
+    let serves_from = match owner {
         None if is_unwanted => return Decision::NotFound,
         // The last owner stopped before it released the namespace.
         None => now,
-        Some((_, Standing::Evicted { quarantine_ends })) => quarantine_ends,
-        // An opening of ours failed, and we no longer know whose quarantine it was sitting out.
-        Some(_) if is_ours => now + quarantine,
+        Some((_, Standing::Evicted)) => leases_end,
+        // An opening of ours failed, and we no longer know whom it was replacing.
+        Some(_) if is_ours => now + wait_for_lease,
         // An owner that is too new for our roster to show may well be serving.
         Some((owner, Standing::Member | Standing::Unseen)) => {
             return Decision::Redirect(Some(owner));
         }
     };
-    // Our own eviction must come after the owner's, so that a quarantine for us covers it too.
+    // Our own eviction must come after the owner's, so that whoever replaces us knows of both.
     let Some(me) = me else { return Decision::NotAMember };
     if !may_claim && !is_ours {
         return Decision::Redirect(None);
     }
-    Decision::Claim(Claim { me, quarantine_ends })
+    Decision::Claim(Claim { me, serves_from })
 }
 
 impl Decision {
@@ -131,7 +134,7 @@ pub(crate) async fn take(
     replica: Replica,
     held: Option<State>,
     found: Option<SavedHead>,
-    Claim { me, quarantine_ends }: Claim,
+    Claim { me, serves_from }: Claim,
     purpose: Purpose,
     preview: oneshot::Sender<Replica>,
 ) -> Result<Owner, Error> {
@@ -183,8 +186,8 @@ pub(crate) async fn take(
     }
     let (tag, state) = loaded?;
     tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");
-    if context.host.now() < quarantine_ends {
-        context.host.sleep_until(quarantine_ends).await;
+    if context.host.now() < serves_from {
+        context.host.sleep_until(serves_from).await;
     }
     let how = if found.owner.is_some() { "takeover" } else { "free" };
     metrics::counter!("freshet_claims_total", "kind" => how).increment(1);
@@ -393,12 +396,20 @@ mod tests {
     }
 
     fn facts(owner: Option<(Incarnation, Standing)>) -> Facts {
-        let quarantine = Duration::from_secs(5);
-        Facts { now: at(10), me: Some(ME), owner, quarantine, may_claim: true, is_unwanted: false }
+        let wait_for_lease = Duration::from_secs(5);
+        Facts {
+            now: at(10),
+            me: Some(ME),
+            owner,
+            wait_for_lease,
+            leases_end: at(12),
+            may_claim: true,
+            is_unwanted: false,
+        }
     }
 
     fn serve_from(second: u64) -> Decision {
-        Decision::Claim(Claim { me: ME, quarantine_ends: at(second) })
+        Decision::Claim(Claim { me: ME, serves_from: at(second) })
     }
 
     #[test]
@@ -417,13 +428,13 @@ mod tests {
         for standing in [Standing::Member, Standing::Unseen] {
             assert_eq!(decide(facts(Some((OTHER, standing)))), Decision::Redirect(Some(OTHER)));
         }
-        let evicted = facts(Some((OTHER, Standing::Evicted { quarantine_ends: at(12) })));
+        let evicted = facts(Some((OTHER, Standing::Evicted)));
         assert_eq!(decide(evicted), serve_from(12));
         assert_eq!(decide(Facts { me: None, ..evicted }), Decision::NotAMember);
     }
 
     #[test]
-    fn a_node_that_finds_its_own_name_waits_a_full_quarantine_whatever_placement_says() {
+    fn a_node_that_finds_its_own_name_waits_out_any_lease_whatever_placement_says() {
         let ours = Facts { may_claim: false, ..facts(Some((ME, Standing::Member))) };
         assert_eq!(decide(ours), serve_from(15));
     }

@@ -1,4 +1,4 @@
-//! Giving a namespace up to nobody, so that the next claim needs no quarantine.
+//! Giving a namespace up to nobody, so that the next claim needs no fence.
 //!
 //! [`Leaving`] keeps the steps in their safe order. If all of the log is indexed, the release also
 //! closes the epoch, and the next claim needs no seal either.

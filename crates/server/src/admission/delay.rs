@@ -1,6 +1,6 @@
 //! How long searches have lately waited for a thread, which is the measure of how busy a node is.
 //!
-//! Without a lease, one reply from the bucket releases all the queries that were waiting for a proof. They
+//! Without sponsors, one reply from the bucket releases all the queries that were waiting for a proof. They
 //! then wait for each other, though the threads are idle between such bursts and more would help little.
 //! So there the delay counts only while some search or other is waiting for most of the time.
 

@@ -4,7 +4,7 @@
 //! takeover, or come from a few clients that each wait for an answer and so slow down by themselves.
 //! Only one that *stays* long is. From then on, length adds nothing but latency.
 //!
-//! Without a lease all queries come in bursts, since one read of the roster releases many. Each burst
+//! Without sponsors all queries come in bursts, since one read of the roster releases many. Each burst
 //! would then pass for the last overload going on. So there a queue that has been short lately refuses nothing.
 
 use std::collections::VecDeque;

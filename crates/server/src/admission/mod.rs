@@ -124,7 +124,7 @@ impl Searching {
 }
 
 impl Admission {
-    /// Without a lease or sponsors, a follower's queries come to the threads in bursts.
+    /// Without sponsors, a follower's queries come to the threads in bursts.
     pub(crate) fn new(host: &Host, cores: usize, has_prompt_proofs: bool) -> Arc<Self> {
         let searching = Arc::new(Searching {
             delay: SearchDelay::new(!has_prompt_proofs),

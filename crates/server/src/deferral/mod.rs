@@ -184,7 +184,7 @@ impl Deferrals {
             Body::Carried(body) => body.clone(),
             Body::Held { node, id } => {
                 let view = self.cluster.view();
-                let is_evicted = matches!(view.standing(*node), Standing::Evicted { .. });
+                let is_evicted = matches!(view.standing(*node), Standing::Evicted);
                 let body = if view.own_incarnations.contains(node) || is_evicted {
                     self.held.get(fetch.tenant, *id)
                 } else {

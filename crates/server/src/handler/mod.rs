@@ -140,31 +140,6 @@ impl Owner {
         outcome
     }
 
-    /// The attempt of a router that trusts no clock, at a node that has a lease.
-    pub(crate) async fn attempt_without_lease(
-        &self,
-        request: &Request,
-        attempt: Attempt,
-        arrived: Instant,
-    ) -> Outcome {
-        // Our follower would rely on its owner's lease, or on our clock when it probes.
-        if attempt.known_replicas.is_some() && self.namespaces.is_ready_follower(&request.name) {
-            return Outcome::Elsewhere(self.namespaces.followed_owner(&request.name));
-        }
-        let deadline = arrived + attempt.time_left;
-        if let Err(error) = self.namespaces.prove_without_lease(&request.name, deadline).await {
-            return error.into();
-        }
-        let now = self.host.now();
-        let (waited, time_left) = (attempt.waited + (now - arrived), deadline - now);
-        self.attempt(
-            request,
-            Attempt { known_replicas: None, waited, time_left, ..attempt },
-            arrived,
-        )
-        .await
-    }
-
     /// `None` if the namespace has no followers, and the router does not think so either.
     fn news(&self, work: &Work<'_>) -> Option<News> {
         let known = work.attempt.known_replicas;
@@ -445,7 +420,7 @@ impl Owner {
         // A node whose clock stood still knows of no pause, but it was evicted for its silence.
         let view = self.cluster.view();
         let mut holders = work.attempt.holders.into_iter().flatten();
-        if holders.any(|node| matches!(view.standing(node), Standing::Evicted { .. })) {
+        if holders.any(|node| matches!(view.standing(node), Standing::Evicted)) {
             let reason = "the node that held the request is out of the roster; send it again";
             return Err(Failure::Error(Error::Unavailable(reason.into())));
         }

@@ -86,10 +86,9 @@ impl Node {
     /// Joins the cluster and starts taking namespaces.
     pub async fn start(parts: Parts, settings: NodeSettings) -> Result<Self, JoinError> {
         let Parts { host, bucket, cache, transport } = parts;
-        let takes_sponsors = settings.cluster.wanted_sponsors() > 0;
+        let has_prompt_proofs = settings.cluster.wanted_sponsors() > 0;
         let cluster =
             Cluster::join(host.clone(), bucket.clone(), transport, settings.cluster).await?;
-        let has_prompt_proofs = cluster.has_lease() || takes_sponsors;
         let admission =
             Admission::new(&host, settings.namespaces.search_threads, has_prompt_proofs);
         let host = Host::new(admission.clone());

@@ -84,8 +84,6 @@ impl Node {
             let attempt = Attempt { holders: [attempt.holders[0], Some(me)], ..attempt };
             let way = Way { change_held_since: Some(now), ..to.into() };
             Box::pin(relay::send(self.cluster(), &request, attempt, way)).await
-        } else if !attempt.trusts_clocks && self.cluster().has_lease() {
-            Box::pin(self.owner().attempt_without_lease(&request, attempt, now)).await
         } else {
             self.owner().attempt(&request, attempt, now).await
         };

@@ -397,14 +397,13 @@ impl Router {
         view: &View,
     ) -> Outcome {
         let host = &self.owner.host;
-        let (now, trusts_clocks) = (host.now(), self.owner.cluster.has_lease());
+        let now = host.now();
         let may_be_held = view.me != Some(target.node) && request.operation.changes_state();
         let attempt = Attempt {
             may_claim: target.may_claim,
             known_replicas: target.known_replicas,
             from_memory: progress.told.is_none(),
-            holders: [view.latest_me.filter(|_| !trusts_clocks), None],
-            trusts_clocks,
+            holders: [view.latest_me, None],
             unwatched_until: may_be_held
                 .then(|| self.unwatched_until(target.node, progress))
                 .flatten(),
@@ -442,7 +441,7 @@ impl Router {
 
     /// See [`Attempt::unwatched_until`].
     fn unwatched_until(&self, owner: Incarnation, progress: &Progress) -> Option<Duration> {
-        let since = self.owner.cluster.watched_since(owner)?;
+        let since = self.owner.cluster.watched_since(owner);
         let may_have_held = progress.connected <= since && progress.received < since + TIME_TO_READ;
         may_have_held.then(|| self.owner.host.now() - since)
     }

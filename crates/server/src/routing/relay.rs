@@ -12,13 +12,7 @@ pub(crate) async fn send(
     mut attempt: Attempt,
     way: Way,
 ) -> Outcome {
-    let has_lease = |node| {
-        let lease = cluster.view().member(node).and_then(|member| member.lease);
-        lease.is_some_and(|lease| !lease.is_zero())
-    };
-    if way.via.is_some_and(|via| !(attempt.trusts_clocks && has_lease(via))) {
-        attempt.holders[1] = way.via;
-    }
+    attempt.holders[1] = way.via.or(attempt.holders[1]);
     let message = Message::Request { request: request.clone(), attempt, onward: None };
     let error = match cluster.ask(way, message).await {
         Ok(outcome) => return outcome,

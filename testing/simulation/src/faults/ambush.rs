@@ -106,7 +106,7 @@ impl Strike {
         let _resends =
             dice.chance(0.85).then(|| self.obstruct_resends(&caught.passage, phase, false));
         match dice.within(0..=2) {
-            0 => sleep(self.fleet.plan.lease + dice.millis(500..=3_000)).await,
+            0 => sleep(dice.millis(500..=3_000)).await,
             _ => self.linger().await,
         }
         if dice.chance(0.25) {

@@ -42,7 +42,6 @@ impl Strike {
             // It would find the successor in the head.
             let _heads = self.block(vec![Step::HeadRead, Step::HeadMiss], true);
             owner.evict_victim();
-            sleep(self.fleet.plan.lease * 2).await;
             self.linger().await;
         };
         owner.probed(fault).await;
@@ -83,11 +82,6 @@ impl Strike {
         if dice.chance(0.7) {
             self.world().wait_for(MAX_WAIT_FOR_COLLECTION, || self.collected_end().is_some()).await;
             self.change_owner().await;
-            // The new owner's first fold would show the follower that it is behind, so a probe must
-            // come soon. A question has to wait for the quarantine.
-            if may_ask || dice.chance(0.3) {
-                sleep(self.fleet.plan.lease * 5 / 4).await;
-            }
             self.seal_late();
         }
         drop(log);

@@ -38,8 +38,7 @@ impl Strike {
         owner.write_elsewhere().await;
     }
 
-    /// Holds an owner at its seal until its successor has been evicted for a whole quarantine, so that
-    /// whoever then finds that successor in the head waits for nothing.
+    /// Holds an owner at its seal until its successor has been evicted.
     async fn catch_swap_to_evicted_successor(&self) -> Option<Caught> {
         let seal = self.catch_after(Step::Seal).await?;
         let resends =
@@ -47,7 +46,6 @@ impl Strike {
         sleep(ms(200)).await;
         let successor = self.world().network.last_successor()?;
         Self { victim: successor, ..self.clone() }.evict_victim();
-        sleep(self.fleet.plan.lease * 3 / 2).await;
         drop((seal, resends));
         // A head that names no member passes for a claim.
         self.catch_after(Step::Claim).await
@@ -69,7 +67,7 @@ impl Strike {
 
     /// Has the other nodes look at the head, and writes through whichever finds itself the owner.
     async fn write_elsewhere(&self) {
-        let end = self.world().now() + self.fleet.plan.lease * 2 + ms(1_000);
+        let end = self.world().now() + ms(1_000);
         let mut others = self.fleet.node_addresses();
         others.retain(|node| *node != self.victim);
         others.iter().for_each(|node| self.open_at(*node));

@@ -36,7 +36,7 @@ pub(crate) enum Fault {
     /// SIGTERM, and a restart.
     Stop,
     Join,
-    /// Under lease 0 the clock stands still too.
+    /// Unless death is presumed, the clock stands still too.
     Pause,
     /// Between one process and one other or all others, one way or both.
     Partition,
@@ -72,7 +72,7 @@ pub(crate) enum Fault {
     SplitSlot,
     /// A node that has released a namespace is away while another changes it, and is then asked for it.
     OutdateReleasedHead,
-    /// An owner without a lease is frozen in the instant of a roster read, and replaced.
+    /// An owner is frozen in the instant of a roster read, and replaced.
     FreezeAtRead,
     /// An owner and some of its sponsors are cut off and frozen together.
     Maroon,
@@ -302,7 +302,7 @@ impl Strike {
     /// Stops its clock too, unless it may rely on that.
     fn suspend(&self, victim: usize) -> Option<Pause> {
         let computer = self.fleet.computer(victim)?;
-        Some(if self.fleet.trusts_clock(victim) { computer.pause() } else { computer.freeze() })
+        Some(if self.fleet.plan.presumes_death { computer.pause() } else { computer.freeze() })
     }
 
     async fn cut(&self, one: Place, other: Place) {
@@ -320,8 +320,7 @@ impl Strike {
         sleep(world.dice.span(ms(400))).await;
         let _requests = world.cut(place, Place::Bucket);
         self.evict_victim();
-        let lease_ms = self.fleet.plan.lease.as_millis() as u64;
-        sleep(world.dice.millis(0..=lease_ms * 2 + 500)).await;
+        sleep(world.dice.millis(0..=500)).await;
         drop(replies);
         self.linger().await;
     }
@@ -331,7 +330,6 @@ impl Strike {
         let _peers = world.dice.chance(0.5).then(|| world.sever(place, Place::Processes));
         let _deaf = world.cut(Place::Roster, place);
         self.evict_victim();
-        sleep(self.fleet.plan.lease * 2).await;
         self.linger().await;
         self.linger().await;
     }
@@ -349,7 +347,6 @@ impl Strike {
             fails: true,
         });
         world.evict(outcast);
-        sleep(self.fleet.plan.lease * 2).await;
         let owner = self.at_owner();
         let fault = async {
             owner.depose().await;

@@ -25,13 +25,13 @@ impl Strike {
         };
         let trap = timeout(MAX_WAIT_FOR_READ, self.world().trap(Phase::After, is_just_sent));
         let Ok(Some(read)) = trap.await else { return };
-        let computer = self.fleet.computer(victim).filter(|_| !self.fleet.trusts_clock(victim));
+        let computer = self.fleet.computer(victim).filter(|_| !self.fleet.plan.presumes_death);
         let Some(frozen) = computer.map(|computer| computer.freeze()) else { return };
         metrics::counter!("clocks frozen at a roster read").increment(1);
         drop(read);
         self.probed(async {
             self.evict_victim();
-            sleep(self.fleet.plan.lease * 2 + ms(2_000)).await;
+            sleep(ms(2_000)).await;
             drop(frozen);
         })
         .await;
@@ -49,8 +49,8 @@ impl Strike {
         else {
             return;
         };
-        // Under lease 0 another fault may stop the clock, and with it any knowledge of the pause.
-        if !fleet.trusts_clock(self.victim) {
+        // Otherwise another fault may stop the clock, and with it any knowledge of the pause.
+        if !fleet.plan.presumes_death {
             return;
         }
         let (namespace, (paused, pause)) = (self.namespace.clone(), oneshot::channel());

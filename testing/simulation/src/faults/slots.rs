@@ -177,9 +177,8 @@ impl Strike {
 
     /// Whether a node has come to serve a later epoch than that of `slot`.
     async fn await_successor(&self, slot: Position) -> bool {
-        let limit = TAKEOVER_TIME + self.fleet.plan.lease;
         let is_served = |head: Head| head.epoch > slot.epoch && self.is_served_under(&head);
-        self.world().wait_for(limit, || self.head().is_some_and(is_served)).await.is_some()
+        self.world().wait_for(TAKEOVER_TIME, || self.head().is_some_and(is_served)).await.is_some()
     }
 
     fn is_served_under(&self, head: &Head) -> bool {

@@ -34,9 +34,7 @@ pub struct Plan {
     pub indexers: usize,
     /// Every indexer's memory. With very little, merges of a few rows are split.
     pub indexer_memory_bytes: u64,
-    /// The lease of the process that creates the cluster, and in many runs of every other.
-    pub lease: Duration,
-    /// How many sponsors a node without a lease takes.
+    /// How many sponsors a node takes.
     pub sponsors: usize,
     /// Whether evicted processes are soon taken for dead. No clock may then stand still.
     pub presumes_death: bool,
@@ -96,16 +94,13 @@ pub struct Plan {
 }
 
 impl Default for Plan {
-    /// Three nodes and an indexer, with a lease of a second and otherwise the default settings, the
-    /// reference bucket and no faults. Under [`default_sponsors`], those take the place of the lease.
+    /// Three nodes and an indexer, with the default settings, the reference bucket and no faults.
     fn default() -> Self {
-        let sponsors = default_sponsors();
         Self {
             nodes: 3,
             indexers: 1,
             indexer_memory_bytes: 1 << 30,
-            lease: if sponsors.is_some() { Duration::ZERO } else { ms(1_000) },
-            sponsors: sponsors.unwrap_or(0),
+            sponsors: default_sponsors(),
             presumes_death: false,
             features: freshet_storage::features::ALL,
             settings: Settings::default(),
@@ -153,12 +148,9 @@ impl Plan {
     pub(crate) fn draw(dice: &Dice) -> Self {
         let plan = themes::apply_any(Self::draw_without_theme(dice), dice);
         let plan = if dice.chance(UNDOING_CHANCE) { plan.with_undoing(dice) } else { plan };
-        let leases =
-            if plan.lease.is_zero() { "runs without a lease" } else { "runs with a lease" };
-        metrics::counter!(leases).increment(1);
-        if plan.has_sponsors() {
-            metrics::counter!("runs with sponsors").increment(1);
-        }
+        let proof =
+            if plan.has_sponsors() { "runs with sponsors" } else { "runs without sponsors" };
+        metrics::counter!(proof).increment(1);
         let count = dice.pick(&[0, 0, 1, 3]);
         let other_setups = (0..count).map(|_| plan.setup().varied(dice)).collect();
         Self { other_setups, ..plan }
@@ -179,7 +171,7 @@ impl Plan {
     }
 
     pub(crate) fn has_sponsors(&self) -> bool {
-        self.sponsors > 0 && self.lease.is_zero()
+        self.sponsors > 0
     }
 
     /// Whether a batch that touches every row fits the backlog. One that does not gets a 413, as
@@ -195,7 +187,7 @@ impl Plan {
     }
 
     fn draw_without_theme(dice: &Dice) -> Self {
-        let Setup { lease, sponsors, settings, cache_bytes, has_disk, indexer_memory_bytes } =
+        let Setup { sponsors, settings, cache_bytes, has_disk, indexer_memory_bytes } =
             Setup::draw(dice);
         let weather = draw_weather(dice);
         let mut actions = vec![Action::Upsert; 3];
@@ -206,7 +198,6 @@ impl Plan {
         Self {
             nodes: dice.pick(&[1, 2, 3, 3, 3, 4, 5]),
             indexers: dice.pick(&[1, 1, 2]),
-            lease,
             sponsors,
             presumes_death: sponsors > 0 && dice.chance(0.15),
             settings,

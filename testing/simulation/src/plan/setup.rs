@@ -3,8 +3,6 @@
 //! Operators change flags by restarting one process at a time, and some never finish. So in half of
 //! the runs processes disagree, and each restart may bring other settings.
 
-use std::time::Duration;
-
 use freshet_namespace::Settings;
 
 use super::Plan;
@@ -16,7 +14,6 @@ const VARIATION_CHANCE: f64 = 0.35;
 /// One process's flags.
 #[derive(Clone, Debug)]
 pub(crate) struct Setup {
-    pub(crate) lease: Duration,
     pub(crate) sponsors: usize,
     pub(crate) settings: Settings,
     pub(crate) cache_bytes: u64,
@@ -27,8 +24,7 @@ pub(crate) struct Setup {
 impl Setup {
     pub(super) fn draw(dice: &Dice) -> Self {
         Self {
-            lease: draw_lease(dice, &[300, 1_000, 1_000, 1_000, 3_000]),
-            sponsors: dice.pick(&[0, 0, 0, 2, 3, 3, 3, 3]),
+            sponsors: dice.pick(&[0, 0, 2, 3, 3, 3, 3, 3]),
             settings: draw_settings(dice),
             cache_bytes: dice.pick(&[1, 4 << 10, 4 << 10, 64 << 10, 64 << 20, 64 << 20, 64 << 20]),
             has_disk: dice.chance(0.7),
@@ -44,13 +40,6 @@ impl Setup {
             }
         }
         let other = Self::draw(dice);
-        // Takeovers wait for the longest lease of any member, and faults are timed by the plan's.
-        let longest = self.lease.max(ms(1_000));
-        vary(
-            dice,
-            &mut self.lease,
-            dice.pick(&[Duration::ZERO, other.lease.min(longest), longest]),
-        );
         vary(dice, &mut self.sponsors, other.sponsors);
         vary(dice, &mut self.cache_bytes, other.cache_bytes);
         vary(dice, &mut self.has_disk, other.has_disk);
@@ -75,7 +64,6 @@ impl Plan {
     /// What the process that creates the cluster is started with, and in many runs every other.
     pub(crate) fn setup(&self) -> Setup {
         Setup {
-            lease: self.lease,
             sponsors: self.sponsors,
             settings: self.settings.clone(),
             cache_bytes: self.cache_bytes,
@@ -89,11 +77,6 @@ impl Plan {
         let others = self.other_setups.iter().map(|setup| setting(&setup.settings));
         others.fold(setting(&self.settings), T::max)
     }
-}
-
-/// No lease, as by default, in half of the runs, and otherwise one of `leases_ms`.
-pub(super) fn draw_lease(dice: &Dice, leases_ms: &[u64]) -> Duration {
-    if dice.chance(0.5) { Duration::ZERO } else { ms(dice.pick(leases_ms)) }
 }
 
 fn draw_settings(dice: &Dice) -> Settings {

@@ -5,7 +5,6 @@
 //! live where features meet, so some runs have two themes, and followers may join any.
 
 use super::Plan;
-use super::setup::draw_lease;
 use crate::faults::Fault;
 use crate::reference::Shape;
 use crate::workload::Action;
@@ -90,8 +89,7 @@ fn moves(plan: Plan, dice: &Dice) -> Plan {
         plan.targets.push(Step::Release);
         (plan.has_ballast, plan.later_namespaces) = (false, 4);
     }
-    let lease = draw_lease(dice, &[1_000, 3_000, 3_000]);
-    Plan { lease, move_gap: Some(ms(dice.pick(&[500, 2_000]))), ..plan }
+    Plan { move_gap: Some(ms(dice.pick(&[500, 2_000]))), ..plan }
 }
 
 /// Namespaces that are released between most of their requests, and answered for without a claim.
@@ -136,18 +134,8 @@ fn takeovers(plan: Plan, dice: &Dice) -> Plan {
     plan.faults.extend(dice.chance(0.3).then_some(Fault::Outcast));
     // With every node deposed at once, nobody would be left to acknowledge a write.
     (plan.nodes, plan.max_faults_at_once) = (dice.pick(&[3, 4]), dice.pick(&[1, 2, 4]));
-    // Only a long quarantine has room for a whole open to fail and be tried again.
-    let lease = draw_lease(dice, &[1_000, 1_000, 3_000, 3_000, 3_000, 10_000, 10_000]);
-    if lease > ms(3_000) {
-        plan.faults =
-            vec![Fault::DeposeIntoAmbush, Fault::DeposeIntoAmbush, dice.pick(&plan.faults)];
-        (plan.length, plan.max_faults_at_once) = (ms(80_000), 1);
-        (plan.has_ballast, plan.later_namespaces) = (false, 5);
-    }
-    if lease.is_zero() {
-        plan.faults.extend([Fault::FreezeAtRead; 2]);
-    }
-    Plan { lease, clock_rates: vec![0.9, 1.1], ..plan }
+    plan.faults.extend([Fault::FreezeAtRead; 2]);
+    Plan { clock_rates: vec![0.9, 1.1], ..plan }
 }
 
 /// Owners that are lost together with their sponsors, while those keep changing.
@@ -157,7 +145,6 @@ fn sponsors(plan: Plan, dice: &Dice) -> Plan {
     plan.faults.extend([Fault::Maroon; 6]);
     plan.faults.extend(some_of(&[Fault::Vanish, Fault::Stop, Fault::WrongEviction], dice));
     Plan {
-        lease: ms(0),
         sponsors: dice.pick(&[2, 3, 3, 3]),
         nodes: dice.pick(&[3, 4, 5]),
         max_faults_at_once: dice.pick(&[1, 1, 2]),

@@ -13,9 +13,9 @@ const SPONSORS_VARIABLE: &str = "FRESHET_SPONSORS";
 /// The operator's machine, which is none of the cluster's.
 const OPERATORS_ADDRESS: usize = 1_000_000;
 
-/// How many sponsors nodes take in a test that does not say. With `None` they have a lease instead.
-pub fn default_sponsors() -> Option<usize> {
-    std::env::var(SPONSORS_VARIABLE).ok().map(|it| it.parse().expect("it is a number"))
+/// How many sponsors nodes take in a test that does not say.
+pub fn default_sponsors() -> usize {
+    std::env::var(SPONSORS_VARIABLE).map_or(3, |it| it.parse().expect("it is a number"))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -130,7 +130,7 @@ impl Computer {
         Pause(self.clone())
     }
 
-    /// Stops the clock too, as a hypervisor may. Only lease 0 is meant to survive that.
+    /// Stops the clock too, as a hypervisor may.
     pub fn freeze(self: &Arc<Self>) -> Pause {
         self.state.lock().frozen_since.get_or_insert(self.world.now());
         self.pause()

@@ -137,13 +137,13 @@ impl Fence {
         }
     }
 
-    /// Call it before the swap that hands the namespace over to `successor` is first sent.
-    pub fn begin_overlap(&self, successor: Incarnation, ask: AskSuccessor) {
-        let overlap = Overlap { successor, began: self.context().host.now(), ask };
+    /// Call it before the swap that hands the namespace over is first sent.
+    pub fn begin_overlap(&self, ask: AskSuccessor) {
+        let overlap = Overlap { began: self.context().host.now(), ask };
         assert!(self.overlap.set(overlap).is_ok(), "a tenure has one last swap");
     }
 
-    pub fn is_in_overlap(&self) -> bool {
+    fn is_in_overlap(&self) -> bool {
         self.overlap.get().is_some()
     }
 
@@ -174,8 +174,8 @@ impl Fence {
     }
 
     /// Shows that an entry which is in the bucket, like all before it, will be replayed by any successor.
-    /// Seals alone show that only if the bucket has not lost them. Nor would a lease, since a
-    /// successor seals the log before that has run out. Likewise, a successor will read a head that is saved.
+    /// Seals alone show that only if the bucket has not lost them. Likewise,
+    /// a successor will read a head that is saved.
     async fn prove_unreplaced(&self) -> Result<(), Error> {
         let prove = || async {
             match self.prove_now(self.context().host.now() + PROOF_LIMIT).await {
@@ -187,14 +187,13 @@ impl Fence {
         self.context().persist(prove).await
     }
 
-    /// A proof that trusts no clock. A roll call serves only where a wrong one would also need two lost
-    /// seals to do harm.
+    /// A roll call serves only where a wrong one would also need two lost seals to do harm.
     async fn prove_now(&self, deadline: Instant) -> Result<(), NoProof> {
         let cluster = &self.context().cluster;
-        if self.is_mirrored() && !cluster.has_lease() {
+        if self.is_mirrored() {
             return cluster.redeem(cluster.draw_ticket(), self.incarnation, deadline).await;
         }
-        cluster.prove_without_lease(self.incarnation, deadline).await
+        cluster.prove(self.incarnation, deadline).await
     }
 
     /// Waits until the floor has all that was noted, so that its loss would be noticed, and shows that
@@ -236,7 +235,7 @@ impl Fence {
         unsettled()
     }
 
-    /// All that the earlier attempt itself needed, so no lease serves.
+    /// All that the earlier attempt itself needed.
     async fn confirm_earlier(&self, deadline: Instant) -> Result<(), Error> {
         let cluster = &self.context().cluster;
         let unreplaced = async {

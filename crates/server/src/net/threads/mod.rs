@@ -6,7 +6,7 @@
 //! would make others wait: when work piles up, or when the leader has stalled.
 //! The `agenda` has those rules.
 //!
-//! The lease, the bucket's client and the namespaces' own tasks run on Tokio's threads, which never
+//! Membership, the bucket's client and the namespaces' own tasks run on Tokio's threads, which never
 //! search. Tasks here use Tokio's channels all the same, and its timers for all but short waits.
 
 mod agenda;

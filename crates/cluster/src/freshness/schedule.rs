@@ -1,11 +1,7 @@
-//! When to read the roster, and for how long such a read proves that a node has not been replaced.
+//! When to read the roster, and what its replies say of the way to the bucket.
 //!
-//! By default the *lease* is zero: a request needs a read that was sent after it came, or a roll call.
-//! A node that trusts its clock to keep running reads the roster five times in each lease, and answers for
-//! one lease after each read that shows it. A successor waits for longer, so the two never answer at once.
-//!
-//! A proof counts from when its read was *sent*. Counted from the reply, it could be renewed by a
-//! reply that was delayed until after the eviction. Reads overlap, so one slow reply costs nothing.
+//! A process reads it five times a second, and more often while requests wait for a read as their proof.
+//! Reads overlap, so one slow reply costs nothing.
 //!
 //! The slower the store, the further apart the reads. Requests that wait for a slow store would otherwise
 //! hurry so many reads that it stayed slow.
@@ -14,10 +10,8 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
-const READS_PER_LEASE: u32 = 5;
-const MAX_PERIOD: Duration = Duration::from_secs(1);
-/// Under lease 0 an idle process reads only to follow membership.
-const IDLE_PERIOD: Duration = Duration::from_millis(200);
+/// Between the reads that nobody waits for, by which a process follows membership.
+const PERIOD: Duration = Duration::from_millis(200);
 /// Roll calls need no clearance, but their sponsors rely on the roster's floor, whose loss must be noticed.
 const FLOOR_PERIOD: Duration = Duration::from_millis(600);
 /// Between reads that someone waits for. With the bucket's time limit it bounds those in flight.
@@ -31,9 +25,8 @@ const REPEAT_SPACING_PER_MEMBER: Duration = Duration::from_millis(2);
 /// Reads are at least the square of their delay apart, divided by this: 10 ms if they take 200, and a
 /// whole period if they take a second. So the longer a store's queue, the fewer of them are in it.
 const DELAY_SCALE: Duration = Duration::from_secs(4);
-/// We are cut off once this many periods, and at least `MIN_CUT_OFF`, have passed with no reply.
-const CUT_OFF_PERIODS: u32 = 4;
-const MIN_CUT_OFF: Duration = Duration::from_millis(800);
+/// We are cut off once this long has passed with no reply.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(800);
 /// While other bytes arrive from the bucket, the link is full and not cut, and replies get this much longer.
 const FULL_LINK_ALLOWANCE: Duration = Duration::from_secs(8);
 
@@ -48,9 +41,7 @@ pub(crate) struct Reach {
     pub(crate) recovered: Option<Instant>,
 }
 
-pub(crate) struct Lease {
-    trusted: Duration,
-    period: Duration,
+pub(crate) struct Schedule {
     members: u32,
     last_sent: Instant,
     last_sent_with_floor: Option<Instant>,
@@ -69,16 +60,9 @@ pub(crate) struct Lease {
     pub(crate) waiting: usize,
 }
 
-impl Lease {
-    /// Successors wait out the roster's lease, which any roster that shows us has raised to `trusted`.
-    pub(crate) fn new(trusted: Duration, now: Instant) -> Self {
-        let period = match trusted {
-            Duration::ZERO => IDLE_PERIOD,
-            _ => (trusted / READS_PER_LEASE).clamp(MIN_SPACING, MAX_PERIOD),
-        };
+impl Schedule {
+    pub(crate) fn new(now: Instant) -> Self {
         Self {
-            trusted,
-            period,
             members: 0,
             last_sent: now,
             lacks_read: false,
@@ -95,23 +79,23 @@ impl Lease {
 
     pub(crate) fn next_read(&self) -> Instant {
         let silence = self.last_sent - self.silent_since;
-        let spacing = if silence > self.cut_off_after() {
-            self.period // Hurrying would only pile up connections.
+        let spacing = if silence > CUT_OFF_AFTER {
+            PERIOD // Hurrying would only pile up connections.
         } else if self.wanted {
             MIN_SPACING
         } else if self.lacks_read {
             self.spacing(SPACING_PER_MEMBER)
         } else if self.waiting > 0 {
             self.spacing(REPEAT_SPACING_PER_MEMBER)
-        } else if silence > self.period * 2 {
-            MIN_SPACING.max(self.period / 4) // Reads are failing: try to save the lease.
+        } else if silence > PERIOD * 2 {
+            PERIOD / 4 // Reads are failing, and roll calls need a recent one.
         } else {
-            self.period
+            PERIOD
         };
         // An idle process hears nothing for a period, however quick the store is.
-        let delay = self.delay.max(silence.saturating_sub(self.period)).min(DELAY_SCALE);
+        let delay = self.delay.max(silence.saturating_sub(PERIOD)).min(DELAY_SCALE);
         let bearable = delay.mul_f64(delay.div_duration_f64(DELAY_SCALE));
-        self.last_sent + spacing.max(bearable.min(self.period))
+        self.last_sent + spacing.max(bearable.min(PERIOD))
     }
 
     pub(super) fn on_members(&mut self, members: usize) {
@@ -119,20 +103,20 @@ impl Lease {
     }
 
     fn spacing(&self, per_member: Duration) -> Duration {
-        (per_member * self.members).clamp(MIN_SPACING, self.period)
+        (per_member * self.members).clamp(MIN_SPACING, PERIOD)
     }
 
     /// Asks for one read whose proof covers `asked`.
     pub(crate) fn want_proof_at(&mut self, asked: Instant) {
-        let is_sent = self.last_sent_with_floor.is_some_and(|sent| self.covers(sent, asked));
+        let is_sent = self.last_sent_with_floor.is_some_and(|sent| asked < sent);
         self.lacks_read |= !is_sent;
     }
 
     /// A read is being sent. Says whether the roster's floor must be read beside it.
-    pub(crate) fn on_send(&mut self, has_lapsed: bool, has_sponsors: bool, now: Instant) -> bool {
+    pub(crate) fn on_send(&mut self, has_sponsors: bool, now: Instant) -> bool {
         let is_due =
             has_sponsors && self.last_sent_with_floor.is_none_or(|it| now >= it + FLOOR_PERIOD);
-        let needs_floor = self.lacks_read || self.waiting > 0 || has_lapsed || is_due;
+        let needs_floor = self.lacks_read || self.waiting > 0 || is_due;
         self.last_sent = now;
         self.last_sent_with_floor = needs_floor.then_some(now).or(self.last_sent_with_floor);
         (self.wanted, self.lacks_read) = (false, false);
@@ -141,7 +125,7 @@ impl Lease {
 
     /// A read sent at `sent` brought a sound roster.
     pub(crate) fn on_reply(&mut self, sent: Instant, now: Instant) {
-        if now - self.silent_since > self.cut_off_after() {
+        if now - self.silent_since > CUT_OFF_AFTER {
             self.recovered = Some(now);
         }
         self.silent_since = now;
@@ -154,46 +138,33 @@ impl Lease {
     /// that a successor could have come, and acknowledged a write, in between. The replies count too,
     /// since a network may hold reads that were sent on time, and then deliver them all.
     pub(crate) fn follows_gap(&self, sent: Instant, now: Instant) -> bool {
-        let longest = self.cut_off_after().max(self.trusted);
-        sent > self.answered + longest || now > self.silent_since + longest
+        sent > self.answered + CUT_OFF_AFTER || now > self.silent_since + CUT_OFF_AFTER
     }
 
     pub(crate) fn on_receiving(&mut self, now: Instant) {
         self.receiving_at = now;
     }
 
-    /// Time for which we did not run says nothing of the bucket. The lease runs out regardless.
+    /// Time for which we did not run says nothing of the bucket.
     pub(crate) fn on_stall(&mut self, stall: Duration, now: Instant) {
         self.silent_since = now.min(self.silent_since + stall);
     }
 
-    /// Whether a read that was `sent` then proves anything for the time `asked`. It must be strictly
-    /// before the lease's end, so that under lease 0 a clock that stands still proves nothing.
-    pub(super) fn covers(&self, sent: Instant, asked: Instant) -> bool {
-        asked < sent + self.trusted
-    }
-
-    /// Whether a query would be answered without unusual delay, if the last proof was `sent` then.
-    pub(super) fn is_current(&self, sent: Instant, now: Instant) -> bool {
-        let is_renewed_ahead = self.trusted >= MIN_CUT_OFF;
-        now < sent + self.trusted
-            || !is_renewed_ahead && now - self.silent_since <= self.cut_off_after()
+    /// Whether replies come as they should.
+    pub(super) fn is_answered(&self, now: Instant) -> bool {
+        now - self.silent_since <= CUT_OFF_AFTER
     }
 
     /// Whether replies are overdue, and none has come for `time`. Other bytes are no excuse, since they
     /// prove nothing to a request that waits.
     pub(crate) fn is_silent_for(&self, time: Duration, now: Instant) -> bool {
-        now - self.silent_since > time.max(self.cut_off_after())
+        now - self.silent_since > time.max(CUT_OFF_AFTER)
     }
 
     pub(crate) fn reach(&self, extra_timeout: Duration, now: Instant) -> Reach {
         let latest = self.silent_since + FULL_LINK_ALLOWANCE;
         let silence = now - self.receiving_at.clamp(self.silent_since, latest);
-        let cut_off_for = (silence > self.cut_off_after() + extra_timeout).then_some(silence);
+        let cut_off_for = (silence > CUT_OFF_AFTER + extra_timeout).then_some(silence);
         Reach { cut_off_for, answered: self.answered, recovered: self.recovered }
-    }
-
-    fn cut_off_after(&self) -> Duration {
-        MIN_CUT_OFF.max(self.period * CUT_OFF_PERIODS)
     }
 }
