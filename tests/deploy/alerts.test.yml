@@ -47,7 +47,7 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples:
-          - {labels: '{alertname="FreshetLeaseLost"}', value: 1}
+          - {labels: '{alertname="FreshetOftenUnready"}', value: 1}
           - {labels: '{alertname="FreshetEvictionsRepeating"}', value: 1}
           - {labels: '{alertname="FreshetBucketFailing"}', value: 1}
           - {labels: '{alertname="FreshetRequestsFailing"}', value: 1}

@@ -25,7 +25,7 @@ LEAST = {"bucket": "s3://bucket/prefix", "image": {"repository": "freshet"}, "ke
 MOST = LEAST | {
     "keys": {"secret": "keys", "hasFile": True},
     "tls": {"secret": "tls"},
-    "env": {"FRESHET_LEASE": 0},
+    "env": {"FRESHET_SPONSORS": 0},
     "node": {"settings": {"idle-release": 86_400_000, "backlog-limit": "64MiB"}, "cache": {"fill": "64MiB"}},
     "indexer": {"settings": {"threads": 2}},
     "monitoring": {"enabled": True, "dashboard": True},

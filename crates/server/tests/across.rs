@@ -69,7 +69,6 @@ impl Network {
                 weight: 1,
                 zone: None,
                 memory_bytes: None,
-                lease: Duration::ZERO,
                 grace: Duration::ZERO,
                 sponsors: Default::default(),
                 may_create: true,

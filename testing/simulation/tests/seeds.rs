@@ -10,8 +10,8 @@ fn the_first_seeds_pass() {
     for what in ["faults", "writes answered", "writes of unknown outcome", "reads answered"] {
         assert!(tallies.iter().filter(|tally| tally.contains_key(what)).count() > 8, "{what}");
     }
-    for what in ["runs with a lease", "runs without a lease"] {
-        assert!(tallies.iter().filter(|tally| tally.contains_key(what)).count() > 15, "{what}");
+    for (what, least) in [("runs with sponsors", 25), ("runs without sponsors", 5)] {
+        assert!(tallies.iter().filter(|tally| tally.contains_key(what)).count() > least, "{what}");
     }
 }
 

@@ -15,8 +15,8 @@ enum Absence {
 
 /// The old owner holds requests that were sent after its successor's writes were acknowledged.
 /// With `collected`, it comes back only once the successor has indexed and deleted the log.
-async fn a_superseded_owner_is_harmless(absence: Absence, lease: &str, collected: bool) {
-    let cluster = Cluster::start(3, &[lease, "--grace=500"]).await;
+async fn a_superseded_owner_is_harmless(absence: Absence, sponsors: &str, collected: bool) {
+    let cluster = Cluster::start(3, &[sponsors, "--grace=500"]).await;
     let mut table = Table::new("contested", 8);
     table.upsert(&cluster.client(0), 0..200, 1).await;
     let cast = cluster.cast(&table.name).await;
@@ -72,32 +72,32 @@ fn send_once(client: &Client, table: &Table, id: u64) -> tokio::task::JoinHandle
 
 #[tokio::test]
 async fn a_paused_owner_is_harmless_when_it_wakes_at_once() {
-    a_superseded_owner_is_harmless(Absence::Paused, "--lease=1s", false).await;
+    a_superseded_owner_is_harmless(Absence::Paused, "--sponsors=3", false).await;
 }
 
 #[tokio::test]
 async fn a_paused_owner_is_harmless_when_it_wakes_after_collection() {
-    a_superseded_owner_is_harmless(Absence::Paused, "--lease=1s", true).await;
+    a_superseded_owner_is_harmless(Absence::Paused, "--sponsors=3", true).await;
 }
 
 #[tokio::test]
-async fn a_paused_owner_is_harmless_without_a_lease() {
-    a_superseded_owner_is_harmless(Absence::Paused, "--lease=0", false).await;
+async fn a_paused_owner_is_harmless_without_sponsors() {
+    a_superseded_owner_is_harmless(Absence::Paused, "--sponsors=0", false).await;
 }
 
 #[tokio::test]
 async fn a_cut_off_owner_is_harmless_when_it_returns_at_once() {
-    a_superseded_owner_is_harmless(Absence::CutOff, "--lease=1s", false).await;
+    a_superseded_owner_is_harmless(Absence::CutOff, "--sponsors=3", false).await;
 }
 
 #[tokio::test]
 async fn a_cut_off_owner_is_harmless_when_it_returns_after_collection() {
-    a_superseded_owner_is_harmless(Absence::CutOff, "--lease=1s", true).await;
+    a_superseded_owner_is_harmless(Absence::CutOff, "--sponsors=3", true).await;
 }
 
 #[tokio::test]
-async fn a_cut_off_owner_is_harmless_without_a_lease() {
-    a_superseded_owner_is_harmless(Absence::CutOff, "--lease=0", false).await;
+async fn a_cut_off_owner_is_harmless_without_sponsors() {
+    a_superseded_owner_is_harmless(Absence::CutOff, "--sponsors=0", false).await;
 }
 
 /// Enough namespaces that every node is likely to own some.

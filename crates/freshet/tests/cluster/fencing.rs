@@ -148,17 +148,37 @@ async fn a_name_and_an_address_show_nothing_and_a_fence_spares_the_namesake() {
 }
 
 #[tokio::test]
-async fn a_bare_node_takes_no_sponsors_and_says_once_how_to_be_fast() {
+async fn a_bare_node_takes_sponsors_unless_it_is_told_not_to() {
     let cluster = Cluster::start(1, &[]).await;
     let bare = cluster.define_node(&[]).unwrap();
     bare.hide_variable("FRESHET_SPONSORS");
     bare.start().await.unwrap();
-    let exclusive = cluster.add_node(&["--exclusive-name"]).await.unwrap();
+    cluster.add_node(&["--sponsors=0"]).await.unwrap();
     let sponsors = async |node| gauge(&cluster.client(node), "freshet_sponsors").await;
-    until_true("the last has sponsors", async || sponsors(2).await == Some(3.0)).await;
-    assert_eq!(sponsors(1).await, Some(0.0));
-    let hints = [bare, exclusive].map(|node| {
-        std::fs::read_to_string(node.log()).unwrap().matches("give --exclusive-name").count()
-    });
-    assert_eq!(hints, [1, 0]);
+    until_true("it has sponsors", async || sponsors(1).await == Some(3.0)).await;
+    assert_eq!(sponsors(2).await, Some(0.0));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_default_cluster_that_is_killed_and_restarted_in_place_comes_back_by_itself() {
+    let (cluster, mut table) = (Cluster::start(3, &[]).await, Table::new("held", 8));
+    for _ in 0..2 {
+        for client in cluster.clients() {
+            let has_some = async || gauge(&client, "freshet_sponsors").await >= Some(2.0);
+            until_true("the node has sponsors", has_some).await;
+        }
+        table.upsert(&cluster.client(0), 0..50, 1).await;
+        kill_all(&cluster).await;
+        cluster.restart_nodes(|_| {}).await;
+        check_service(&mut table, &cluster.client(1)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_lease_is_refused_with_the_step_that_an_upgrade_needs() {
+    let cluster = Cluster::start(1, &[]).await;
+    for command in ["node --lease 1s", "node --lease=0", "indexer --lease 1s"] {
+        tool(&cluster, command).await.failed("remove --lease, FRESHET_LEASE or `lease`");
+    }
 }

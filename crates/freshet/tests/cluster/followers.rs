@@ -68,7 +68,7 @@ async fn followers_see_each_change_at_once_while_it_is_indexed_and_collected() {
 /// `warm_searches_on_followers_make_no_request_to_the_bucket`, in the simulation, allows no probe.
 #[tokio::test]
 async fn warm_queries_on_followers_make_no_bucket_request_unless_they_probe() {
-    let cluster = Cluster::start(3, &["--lease=10s", "--grace=500"]).await;
+    let cluster = Cluster::start(3, &["--grace=500"]).await;
     let (clients, mut table) = (cluster.clients(), Table::new("followed", 8));
     table.upsert(&clients[0], 0..500, 1).await;
     table.until_indexed(&clients[0]).await;
@@ -149,11 +149,11 @@ async fn a_follower_answers_while_the_owner_is_paused(flags: &[&str]) {
 }
 
 #[tokio::test]
-async fn a_follower_answers_while_the_owner_is_paused_under_a_lease() {
-    a_follower_answers_while_the_owner_is_paused(&["--lease=1s"]).await;
+async fn a_follower_answers_while_the_owner_is_paused_with_sponsors() {
+    a_follower_answers_while_the_owner_is_paused(&["--sponsors=3"]).await;
 }
 
 #[tokio::test]
-async fn a_follower_answers_while_the_owner_is_paused_without_a_lease() {
-    a_follower_answers_while_the_owner_is_paused(&["--lease=0"]).await;
+async fn a_follower_answers_while_the_owner_is_paused_without_sponsors() {
+    a_follower_answers_while_the_owner_is_paused(&["--sponsors=0"]).await;
 }

@@ -31,19 +31,19 @@ async fn each_change_is_seen_at_once_through_every_node(flags: &[&str]) {
 }
 
 #[tokio::test]
-async fn each_change_is_seen_at_once_under_a_lease() {
-    each_change_is_seen_at_once_through_every_node(&["--lease=1s"]).await;
+async fn each_change_is_seen_at_once_with_sponsors() {
+    each_change_is_seen_at_once_through_every_node(&["--sponsors=3"]).await;
 }
 
 #[tokio::test]
-async fn each_change_is_seen_at_once_without_a_lease() {
-    each_change_is_seen_at_once_through_every_node(&["--lease=0"]).await;
+async fn each_change_is_seen_at_once_without_sponsors() {
+    each_change_is_seen_at_once_through_every_node(&["--sponsors=0"]).await;
 }
 
 /// Only a read that was sent after the query came is safe whatever the node's clock has done.
 #[tokio::test]
-async fn by_default_each_query_waits_for_a_new_read_of_the_roster() {
-    let cluster = Cluster::start(1, &[]).await;
+async fn without_sponsors_each_query_waits_for_a_new_read_of_the_roster() {
+    let cluster = Cluster::start(1, &["--sponsors=0"]).await;
     let (client, mut table) = (cluster.client(0), Table::new("default", 8));
     table.upsert(&client, 0..3, 1).await;
     let proof_waits = async || {
@@ -68,8 +68,7 @@ fn namespace_requests(stats: &Stats) -> u64 {
 
 #[tokio::test]
 async fn warm_queries_and_idle_namespaces_make_no_bucket_request() {
-    // The long lease keeps a busy machine from adding roster reads of its own.
-    let cluster = Cluster::start(2, &["--lease=10s", "--grace=500"]).await;
+    let cluster = Cluster::start(2, &["--grace=500"]).await;
     let (clients, mut table) = (cluster.clients(), Table::new("warm", 16));
     table.upsert(&clients[0], 0..5000, 1).await;
     table.until_indexed(&clients[0]).await;

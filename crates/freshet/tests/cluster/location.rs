@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use freshet_bucket::Precondition;
-use freshet_cluster::{ROSTER_KEY, Roster};
-use freshet_format::envelope;
+use freshet_cluster::ROSTER_KEY;
 use freshet_local::ExternalBucket;
 use futures::future::join_all;
 use serde_json::json;
@@ -239,19 +238,6 @@ async fn verify_reports_a_roster_from_before_an_adoption_and_none_that_was_just_
     assert_refused(&bucket, "verify", "the roster is not sound").await;
     run(&bucket, "adopt --force").await.unwrap();
     run(&bucket, "verify").await.unwrap();
-}
-
-#[tokio::test]
-async fn a_roster_that_replaces_a_lost_one_waits_out_the_lease_of_a_node_that_may_have_survived() {
-    let server = Server::start().await;
-    let bucket = server.at(ORIGINAL);
-    let cluster = Cluster::start_on(Some(bucket.clone()), 1, &["--lease=40s"]).await;
-    Table::new("leased", 4).upsert(&cluster.client(0), [1], 1).await;
-    join_all(cluster.processes().iter().map(|process| process.kill())).await;
-    store(&bucket).delete(&[ROSTER_KEY.to_owned()]).await.unwrap();
-    run(&bucket, "adopt --force").await.unwrap();
-    let adopted: Roster = envelope::decode(&roster(&bucket).await.unwrap()).unwrap();
-    assert_eq!(adopted.lease, Duration::from_secs(40));
 }
 
 #[tokio::test]

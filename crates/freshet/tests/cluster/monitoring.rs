@@ -113,8 +113,8 @@ async fn every_metric_in_the_dashboard_and_the_alerts_moves_in_a_troubled_cluste
     let key_file = folder.0.path().join("keys.toml");
     std::fs::write(&key_file, "").unwrap();
     let keys_flag = format!("--keys-file={}", key_file.display());
-    // With no lease, every query waits for a proof.
-    let flags = ["--backlog-limit=100000", "--cache-disk=64MiB", "--lease=0", &keys_flag];
+    // With no sponsors, every query waits for a proof.
+    let flags = ["--backlog-limit=100000", "--cache-disk=64MiB", "--sponsors=0", &keys_flag];
     let cluster = Cluster::start(2, &flags).await;
     let (mut unseen, mut table) = (Unseen::all(), Table::new("watched", 64));
     assert!(unseen.0.len() > 20, "{:?}", unseen.0);

@@ -20,10 +20,8 @@ const DIMENSIONS: usize = 1024;
 const SUBJECTS: u64 = 50;
 const PARTIES: u64 = ROWS / 12 + 1;
 const JUDGED_QUERIES: u64 = 40;
-/// Without a lease, each of thousands of queries would wait for the bucket.
-const LEASE: &str = "--lease=1s";
 /// Holds the indexes, and not the rows.
-const SMALL_CACHE: [&str; 3] = ["--cache-memory=16MiB", "--cache-disk=0", LEASE];
+const SMALL_CACHE: [&str; 2] = ["--cache-memory=16MiB", "--cache-disk=0"];
 
 struct Matter(Table);
 
@@ -111,7 +109,7 @@ async fn the_first_queries_of_an_uncached_namespace_find_a_rare_name() {
 
 #[tokio::test]
 async fn a_rare_name_is_found_after_easy_queries_and_among_them_and_by_the_next_owner() {
-    let cluster = Cluster::start(1, &[LEASE]).await;
+    let cluster = Cluster::start(1, &[]).await;
     let (client, matter) = (&cluster.client(0), &Matter::write(&cluster.client(0)).await);
     matter.ask_easy(client, 1000).await;
     let after = matter.ask_hard(client, 0).await;
@@ -126,7 +124,7 @@ async fn a_rare_name_is_found_after_easy_queries_and_among_them_and_by_the_next_
 
 #[tokio::test]
 async fn a_busy_node_finds_a_rare_name() {
-    let cluster = Cluster::start(1, &["--threads=1", LEASE]).await;
+    let cluster = Cluster::start(1, &["--threads=1"]).await;
     let (client, matter) = (&cluster.client(0), &Matter::write(&cluster.client(0)).await);
     let queries = Vec::from_iter((0..16).map(|number| matter.party_query(number)));
     // Exact searches make the others wait for the one thread, and cause no audit.
@@ -141,7 +139,7 @@ async fn a_busy_node_finds_a_rare_name() {
 
 #[tokio::test]
 async fn a_follower_finds_a_rare_name() {
-    let cluster = Cluster::start(3, &[LEASE]).await;
+    let cluster = Cluster::start(3, &[]).await;
     let (clients, matter) = (cluster.clients(), &Matter::write(&cluster.client(0)).await);
     pin_to_all_three(&clients[0], &matter.0).await;
     let by_followers = async || -> u64 {

@@ -9,8 +9,6 @@ use serde_json::{Value, json};
 use crate::fixture::{Cluster, gauge, until_true};
 use crate::table::Table;
 
-/// These tests send thousands of queries one after another, which must not each wait for the bucket.
-const LEASE: &str = "--lease=1s";
 const ROWS: u64 = 20_000;
 const TOP_K: usize = 10;
 const MEASURED_QUERIES: u64 = 300;
@@ -72,7 +70,7 @@ async fn until_the_alerts_see(table: &Table, client: &Client, target: f64) {
 
 #[tokio::test]
 async fn a_namespace_reports_its_true_recall_and_holds_each_target() {
-    let cluster = Cluster::start(1, &[LEASE]).await;
+    let cluster = Cluster::start(1, &[]).await;
     let (table, client) = (noise(&cluster).await, &cluster.client(0));
     let unaudited = json!({"target": 0.95, "measured": null, "audits": 0});
     assert_eq!(reported(&table, client).await, unaudited);
@@ -97,7 +95,7 @@ async fn a_namespace_reports_its_true_recall_and_holds_each_target() {
 
 #[tokio::test]
 async fn evidence_does_not_outlive_the_rows() {
-    let cluster = Cluster::start(1, &[LEASE]).await;
+    let cluster = Cluster::start(1, &[]).await;
     let (mut table, client) = (noise(&cluster).await, &cluster.client(0));
     query_until_audited(&table, client, 10).await;
     table.delete_namespace(client).await;
@@ -118,7 +116,7 @@ async fn pages(table: &Table, client: &Client, offset: usize, target: f64) -> Ve
 
 #[tokio::test]
 async fn no_page_depends_on_its_target_on_audits_or_on_a_restart() {
-    let cluster = Cluster::start(1, &[LEASE]).await;
+    let cluster = Cluster::start(1, &[]).await;
     let (table, client) = (noise(&cluster).await, &cluster.client(0));
     let both = async |target| {
         [pages(&table, client, 0, target).await, pages(&table, client, TOP_K, target).await]

@@ -31,7 +31,7 @@ fn stream(tenant: u64, names: std::ops::Range<u32>, cost_microseconds: u64, load
     Stream { tenant, names, cost: Duration::from_micros(cost_microseconds), load }
 }
 
-const WITHOUT_LEASE: Outlook = Outlook { is_hurried: false, longest_burst: LONGEST_BURST };
+const WITHOUT_SPONSORS: Outlook = Outlook { is_hurried: false, longest_burst: LONGEST_BURST };
 
 fn run<const N: usize>(streams: [Stream; N]) -> [Tally; N] {
     let mut queue = Lines::<(usize, Instant)>::default();
@@ -150,13 +150,13 @@ fn refusals_long_after_a_stall(proof_period_ms: u64, outlook: Outlook) -> usize 
 
 #[test]
 fn refusals_end_after_a_stall_even_if_proofs_release_queries_in_bursts() {
-    assert_eq!(refusals_long_after_a_stall(1, Outlook::default()), 0, "as with a lease");
-    assert_eq!(refusals_long_after_a_stall(50, WITHOUT_LEASE), 0);
+    assert_eq!(refusals_long_after_a_stall(1, Outlook::default()), 0, "as with sponsors");
+    assert_eq!(refusals_long_after_a_stall(50, WITHOUT_SPONSORS), 0);
 }
 
 /// The last 10 s of 30, for a thread that stalls for the first two. Each query waits for a read of the
 /// roster, which takes 100-200 ms. One is sent every 10 ms, and serves all the queries before it.
-fn run_without_lease(Stream { tenant, names, cost, load }: Stream) -> Tally {
+fn run_without_sponsors(Stream { tenant, names, cost, load }: Stream) -> Tally {
     let (host, places) = (Host::virtual_time(1), [Places::UNLIMITED; 2]);
     let (mut queue, mut tally, mut sent) = (Lines::default(), Tally::default(), 0);
     let (mut awaiting_proof, mut reads) = (std::collections::VecDeque::new(), Vec::new());
@@ -169,7 +169,7 @@ fn run_without_lease(Stream { tenant, names, cost, load }: Stream) -> Tally {
         if (STEP * step).mul_f64(load) >= cost * sent {
             let share = (Tenant(tenant), ((names.start + sent % names.len() as u32).into(), ()));
             sent += 1;
-            if queue.refuses(&share, &places, WITHOUT_LEASE, now) {
+            if queue.refuses(&share, &places, WITHOUT_SPONSORS, now) {
                 tally.refused += 1 + queue.shed(&share, now).len() as u32;
             } else {
                 awaiting_proof.push_back((share, now));
@@ -205,14 +205,14 @@ fn mixes(load: f64) -> [Stream; 5] {
 }
 
 #[tokio::test(start_paused = true)]
-async fn without_a_lease_a_thread_that_has_room_ends_its_refusals() {
-    let tallies = mixes(0.9).map(run_without_lease);
+async fn without_sponsors_a_thread_that_has_room_ends_its_refusals() {
+    let tallies = mixes(0.9).map(run_without_sponsors);
     assert!(tallies.iter().all(|tally| tally.refused == 0), "{tallies:#?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn without_a_lease_an_overload_is_still_refused() {
-    let tallies = mixes(2.0).map(run_without_lease);
+async fn without_sponsors_an_overload_is_still_refused() {
+    let tallies = mixes(2.0).map(run_without_sponsors);
     let is_sound = |it: &Tally| it.served > 0.7 && it.longest_wait < OVERLOADED_AFTER / 2;
     assert!(tallies.iter().all(is_sound), "{tallies:#?}");
 }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::*;
 
-/// Of the 3 s allowed for a failover, the quarantine takes 1.25 s and the successor needs a moment.
+/// Of the 3 s allowed for a failover, over half is left to the successor.
 const EVICTION_LIMIT: Duration = ms(1_650);
 
 /// `fault` strikes process 0 of `count`; every other must see it evicted in time, and nobody else.

@@ -1,7 +1,7 @@
-//! The lease and the quarantine: an evicted process never proves itself after a successor may act.
+//! Reads of the roster: an evicted process never proves itself after a successor may act.
 
 use freshet_cluster::{NoProof, ROSTER_KEY, Standing};
-use freshet_simulation::world::{Place, Verb, Weather};
+use freshet_simulation::world::{Place, Verb};
 
 use super::*;
 
@@ -12,18 +12,9 @@ impl Members {
         host.spawn(async move { cluster.prove(me, deadline).await }).await
     }
 
-    /// Completes when, by `observer`'s clock, the quarantine of `evicted` is over.
-    async fn quarantine(&self, observer: usize, evicted: Incarnation) {
-        loop {
-            if let Standing::Evicted { quarantine_ends } =
-                self.cluster(observer).view().standing(evicted)
-            {
-                return self.processes[&observer]
-                    .computer
-                    .host()
-                    .sleep_until(quarantine_ends)
-                    .await;
-            }
+    /// Completes when `observer` has seen that `evicted` is out.
+    async fn eviction(&self, observer: usize, evicted: Incarnation) {
+        while self.cluster(observer).view().standing(evicted) != Standing::Evicted {
             sleep(ms(1)).await;
         }
     }
@@ -34,50 +25,17 @@ impl Members {
 }
 
 #[test]
-fn a_proof_never_waits_and_costs_five_reads_a_second() {
-    tell(5, async |members| {
-        members.lease = ms(1_000);
-        members.start(0..1).await;
-        members.roster_reads();
-        for _ in 0..1_000 {
-            assert_eq!(members.prove(0, members.me(0), ms(0)).await, Ok(()));
-            sleep(ms(10)).await;
-        }
-        assert!((49..=51).contains(&members.roster_reads()));
-    });
-}
-
-#[test]
-fn the_lease_of_a_slow_clock_ends_before_the_quarantine_of_a_fast_one() {
-    tell(100, async |members| {
-        members.lease = ms(1_000);
-        members.world.storage.set_weather(Weather::fair(1..=2));
-        members.temper.clock_rate = 0.9;
-        members.start(0..1).await;
-        members.temper.clock_rate = 1.1;
-        members.start(1..2).await;
-        let old = members.me(0);
-        let _cut = members.world.sever(Place::Process(0), Place::Bucket);
-        members.world.evict(0);
-        members.cluster(1).refresh();
-        assert_eq!(members.prove(0, old, ms(0)).await, Ok(()));
-        members.quarantine(1, old).await;
-        assert_eq!(members.prove(0, old, ms(2_000)).await, Err(NoProof::TimedOut));
-    });
-}
-
-#[test]
 fn a_reply_from_before_the_eviction_revives_nothing_however_late_it_comes() {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         tell(20, async |members| {
-            members.lease = lease;
+            members.sponsors = sponsors;
             members.start(0..2).await;
             let (world, old) = (&members.world, members.me(0));
             let replies = world.cut(Place::Bucket, Place::Process(0));
             sleep(ms(400)).await;
             let _requests = world.cut(Place::Process(0), Place::Bucket);
             world.evict(0);
-            members.quarantine(1, old).await;
+            members.eviction(1, old).await;
             let release = async { (sleep(ms(5)).await, drop(replies)) };
             let (proof, _) = tokio::join!(members.prove(0, old, ms(1_000)), release);
             assert_eq!(proof, Err(NoProof::TimedOut));
@@ -87,12 +45,11 @@ fn a_reply_from_before_the_eviction_revives_nothing_however_late_it_comes() {
 
 #[test]
 fn a_paused_process_wakes_without_a_proof_and_rejoins_as_another() {
-    for (lease, stop) in [(ms(1_000), Computer::pause as fn(&_) -> _), (ms(0), Computer::freeze)] {
+    for stop in [Computer::pause as fn(&_) -> _, Computer::freeze] {
         tell(20, async |members| {
-            members.lease = lease;
             members.start(0..3).await;
             let (old, pause) = (members.me(0), stop(&members.processes[&0].computer));
-            members.quarantine(1, old).await;
+            members.eviction(1, old).await;
             drop(pause);
             assert_eq!(members.prove(0, old, ms(2_000)).await, Err(NoProof::Evicted));
             members.agreement(ms(3_000)).await;
@@ -115,9 +72,9 @@ fn a_long_pause_is_known_before_any_task_has_run() {
 }
 
 #[test]
-fn under_lease_zero_waiting_queries_share_reads() {
-    measure("mean wait under lease 0", 3, async |members| {
-        members.lease = ms(0);
+fn without_sponsors_waiting_queries_share_reads() {
+    measure("mean wait without sponsors", 3, async |members| {
+        members.sponsors = 0;
         members.start(0..1).await;
         members.roster_reads();
         let members = &*members;
@@ -137,28 +94,6 @@ fn under_lease_zero_waiting_queries_share_reads() {
         sleep(ms(2_000)).await;
         assert!(members.roster_reads() <= 11);
         waits.iter().sum::<Duration>() / 2_000
-    });
-}
-
-#[test]
-fn a_longer_lease_than_the_rosters_is_waited_out_before_it_is_shed() {
-    tell(3, async |members| {
-        members.lease = ms(1_000);
-        members.start(0..1).await;
-        members.lease = ms(60_000);
-        members.start(1..2).await;
-        let (old, _cut) = (members.me(1), members.world.sever(Place::Process(1), Place::Bucket));
-        members.world.evict(1);
-        while members.prove(1, old, ms(0)).await.is_ok() {
-            assert_eq!(members.world.storage.roster().unwrap().lease, ms(60_000));
-            sleep(ms(100)).await;
-        }
-        let Standing::Evicted { quarantine_ends } = members.cluster(0).view().standing(old) else {
-            panic!("it was evicted");
-        };
-        assert!(members.processes[&0].computer.host().now() < quarantine_ends);
-        let is_shed = || members.world.storage.roster().unwrap().lease == ms(1_000);
-        members.world.wait_for(ms(30_000), is_shed).await.expect("nobody has that lease any more");
     });
 }
 

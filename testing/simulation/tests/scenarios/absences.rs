@@ -11,14 +11,7 @@ enum Absence {
     CutOff,
 }
 
-/// Each with a lease in milliseconds. A node that is frozen with its clock must have none.
-const ABSENCES: [(Absence, u64); 5] = [
-    (Absence::Paused, 0),
-    (Absence::Paused, 1_000),
-    (Absence::Frozen, 0),
-    (Absence::CutOff, 0),
-    (Absence::CutOff, 1_000),
-];
+const ABSENCES: [Absence; 3] = [Absence::Paused, Absence::Frozen, Absence::CutOff];
 
 impl Absence {
     /// It lasts until the result is dropped.
@@ -34,17 +27,19 @@ impl Absence {
 
 /// Tells a story of `nodes` nodes for each kind of absence. It is given the owner.
 fn tell_of_absences(nodes: usize, story: impl AsyncFn(&Client, usize, Absence)) {
-    for (absence, lease) in ABSENCES {
+    for (absence, sponsors) in ABSENCES.into_iter().map(|it| (it, 0)) {
         for seed in 0..3 {
             let told = world::run(seed, async |world| {
                 let mut plan = Plan::default();
-                (plan.nodes, plan.indexers, plan.lease) = (nodes, 0, ms(lease));
+                (plan.nodes, plan.indexers, plan.sponsors) = (nodes, 0, sponsors);
                 let client = Client::new(Fleet::launch(&world, plan));
                 client.fleet.settle().await;
                 let (owner, _) = create(&client).await;
                 story(&client, owner, absence).await;
             });
-            told.unwrap_or_else(|why| panic!("{absence:?}, lease {lease}, seed {seed}: {why}"));
+            told.unwrap_or_else(|why| {
+                panic!("{absence:?}, {sponsors} sponsors, seed {seed}: {why}")
+            });
         }
     }
 }

@@ -77,7 +77,7 @@ const CACHE_BYTES: u64 = 24 << 10;
 
 /// With no room in memory segments go straight to the disk, and replaced ones stay in the bucket for a while.
 fn with_lingering_segments(plan: &mut Plan) {
-    (plan.cache_bytes, plan.weather, plan.lease) = (1, Weather::fair(1..=5), ms(300));
+    (plan.cache_bytes, plan.weather) = (1, Weather::fair(1..=5));
     plan.settings.grace = ms(30_000);
 }
 

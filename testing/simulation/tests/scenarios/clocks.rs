@@ -1,14 +1,9 @@
-//! Machines that are frozen with their clocks, and clusters whose nodes have different leases.
+//! Machines that are frozen with their clocks.
 
 use super::*;
 
-const LEASE: Duration = ms(1_000);
-/// Long enough to be evicted, and for the quarantine to end.
+/// Long enough to be evicted.
 const FROZEN_FOR: Duration = ms(8_000);
-
-fn without_lease(plan: &mut Plan) {
-    plan.lease = Duration::ZERO;
-}
 
 /// The client of `node` gives up on a write while that node is frozen, and then deletes its row
 /// through `other`. The node wakes with the write in hand, and hears of its eviction only later.
@@ -32,17 +27,19 @@ async fn hold_a_write_through_a_freeze(client: &Client, node: usize, other: usiz
 
 #[test]
 fn a_write_that_a_frozen_router_held_is_dropped() {
-    tell(without_lease, async |client| {
-        let (owner, router) = create(client).await;
-        succeed(client, router, READ).await;
-        hold_a_write_through_a_freeze(client, router, owner).await;
-    });
+    tell(
+        |_| {},
+        async |client| {
+            let (owner, router) = create(client).await;
+            succeed(client, router, READ).await;
+            hold_a_write_through_a_freeze(client, router, owner).await;
+        },
+    );
 }
 
 #[test]
 fn a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace() {
     let release_soon = |plan: &mut Plan| {
-        without_lease(plan);
         plan.settings.idle_release = ms(1_000);
     };
     tell(release_soon, async |client| {
@@ -55,33 +52,36 @@ fn a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace
 
 #[test]
 fn a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped() {
-    tell(without_lease, async |client| {
-        let (fleet, world) = (&client.fleet, &client.fleet.world);
-        let (owner, router) = create(client).await;
-        let relay = (router + 1) % 3;
-        let _bad_link = world.sever(Place::Process(router), Place::Process(owner));
-        for _ in 0..10 {
-            client.try_once(router, NAME, READ, ms(1_000)).await;
-        }
-        succeed(client, router, READ).await;
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            let (owner, router) = create(client).await;
+            let relay = (router + 1) % 3;
+            let _bad_link = world.sever(Place::Process(router), Place::Process(owner));
+            for _ in 0..10 {
+                client.try_once(router, NAME, READ, ms(1_000)).await;
+            }
+            succeed(client, router, READ).await;
 
-        // The relay has passed nothing on when it is frozen, and the router's hang-up never reaches it.
-        let frozen = fleet.computer(relay).unwrap().freeze();
-        let _unaware = world.cut(Place::Roster, Place::Process(relay));
-        let held = upsert(client, [1], 7);
-        let meanwhile = async {
-            sleep(ms(50)).await;
-            let _router_is_deaf = world.cut(Place::Roster, Place::Process(router));
-            world.evict(relay);
-            sleep(ms(500)).await;
-            succeed(client, owner, remove(1)).await;
-            drop(frozen);
-            sleep(ms(1_000)).await;
-        };
-        let (attempt, ()) =
-            tokio::join!(client.attempt(router, NAME, &held, None, ms(1_500)), meanwhile);
-        assert!(!matches!(attempt, Attempt::Answered(_)), "the held write was applied");
-    });
+            // The relay has passed nothing on when it is frozen, and the router's hang-up never reaches it.
+            let frozen = fleet.computer(relay).unwrap().freeze();
+            let _unaware = world.cut(Place::Roster, Place::Process(relay));
+            let held = upsert(client, [1], 7);
+            let meanwhile = async {
+                sleep(ms(50)).await;
+                let _router_is_deaf = world.cut(Place::Roster, Place::Process(router));
+                world.evict(relay);
+                sleep(ms(500)).await;
+                succeed(client, owner, remove(1)).await;
+                drop(frozen);
+                sleep(ms(1_000)).await;
+            };
+            let (attempt, ()) =
+                tokio::join!(client.attempt(router, NAME, &held, None, ms(1_500)), meanwhile);
+            assert!(!matches!(attempt, Attempt::Answered(_)), "the held write was applied");
+        },
+    );
 }
 
 /// Freezes `frozen` for a second, in which nobody can be evicted, and says whether any
@@ -101,15 +101,14 @@ async fn apply_after_a_short_freeze(client: &Client, owner: usize, frozen: &[usi
     attempts.iter().any(|attempt| matches!(attempt, Attempt::Answered(_)))
 }
 
-fn six_nodes_without_lease(plan: &mut Plan) {
-    without_lease(plan);
+fn six_nodes(plan: &mut Plan) {
     plan.nodes = 6;
 }
 
 #[test]
 fn a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it() {
     // Most of these routers do not ping the owner.
-    tell(six_nodes_without_lease, async |client| {
+    tell(six_nodes, async |client| {
         let (owner, _) = create(client).await;
         for router in (0..6).filter(|it| *it != owner) {
             sleep(ms(5_000)).await;
@@ -121,7 +120,7 @@ fn a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it() 
 
 #[test]
 fn a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_with_it() {
-    let three_members = |plan: &mut Plan| (plan.lease, plan.indexers) = (ms(0), 0);
+    let three_members = |plan: &mut Plan| plan.indexers = 0;
     tell(three_members, async |client| {
         let (owner, _) = create(client).await;
         sleep(ms(5_000)).await;
@@ -132,7 +131,7 @@ fn a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_w
 
 #[test]
 fn a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it() {
-    tell(six_nodes_without_lease, async |client| {
+    tell(six_nodes, async |client| {
         let (owner, _) = create(client).await;
         sleep(ms(5_000)).await;
         let others = Vec::from_iter(client.fleet.addresses().filter(|it| *it != owner));
@@ -143,7 +142,7 @@ fn a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it
 /// No clock shows this freeze, but a probe shows that the client has gone.
 #[test]
 fn a_resent_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_ran() {
-    tell(six_nodes_without_lease, async |client| {
+    tell(six_nodes, async |client| {
         let (fleet, (owner, router)) = (&client.fleet, create(client).await);
         let _stuck =
             Vec::from_iter(fleet.addresses().map(|it| fleet.world.refuse_roster_swaps(it)));
@@ -193,7 +192,7 @@ fn freeze_routers_that_are_cut_off(
     freeze: Duration,
     afterwards: impl AsyncFn(&Client, usize, &dyn Fn() -> bool),
 ) {
-    tell(six_nodes_without_lease, async |client| {
+    tell(six_nodes, async |client| {
         let (fleet, (owner, router)) = (&client.fleet, create(client).await);
         let _stuck =
             Vec::from_iter(fleet.addresses().map(|it| fleet.world.refuse_roster_swaps(it)));
@@ -218,77 +217,38 @@ fn freeze_routers_that_are_cut_off(
     });
 }
 
-/// Gives an owner that has a lease, and two nodes that have none.
-async fn create_under_the_only_lease(client: &Client) -> (usize, usize, usize) {
-    let (owner, _) = create(client).await;
-    client.fleet.restart_with_lease(owner, LEASE).await;
-    while client.fleet.holders(NAME) != [owner] {
-        client.perform(NAME, READ).await;
-    }
-    sleep(ms(3_000)).await;
-    (owner, (owner + 1) % 3, (owner + 2) % 3)
-}
-
-/// Freezes the nodes of one machine, deletes a row through `other`, and wakes them unaware of it.
-async fn delete_behind_their_backs(client: &Client, nodes: [usize; 2], other: usize) -> impl Sized {
-    let (fleet, world) = (&client.fleet, &client.fleet.world);
-    let frozen = nodes.map(|node| fleet.computer(node).unwrap().freeze());
-    let unaware = nodes.map(|node| world.cut(Place::Process(node), Place::Bucket));
-    sleep(FROZEN_FOR).await;
-    succeed(client, other, remove(1)).await;
-    drop(frozen);
-    unaware
-}
-
-#[test]
-fn a_router_without_a_lease_passes_on_no_answer_that_rests_on_the_owners() {
-    tell(without_lease, async |client| {
-        let (owner, router, other) = create_under_the_only_lease(client).await;
-        succeed(client, router, READ).await;
-        let _unaware = delete_behind_their_backs(client, [owner, router], other).await;
-        let attempt = client.try_once(router, NAME, READ, ms(5_000)).await;
-        assert!(!matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+/// Says that the member at `address` is of an older build that runs with a `lease`.
+fn give_lease(client: &Client, address: usize, lease: Duration) {
+    super::followers::edit_roster(client, |roster| {
+        let member = roster.members.iter_mut().find(|it| it.address == address.to_string());
+        (member.unwrap().lease, roster.lease) = (Some(lease), lease);
     });
 }
 
 #[test]
-fn a_follower_without_a_lease_takes_no_confirmation_that_rests_on_the_owners() {
-    tell(without_lease, async |client| {
-        let (owner, follower, other) = create_under_the_only_lease(client).await;
-        client.fleet.follow(follower, NAME, owner);
-        sleep(ms(3_000)).await;
-        let attempt = client.try_follower(follower, NAME, READ, CALM_PATIENCE).await;
-        assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
-        let _unaware = delete_behind_their_backs(client, [owner, follower], other).await;
-        let attempt = client.try_follower(follower, NAME, READ, ms(5_000)).await;
-        assert!(!matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
-    });
-}
+fn the_lease_of_an_older_member_is_waited_out_once_and_then_forgotten() {
+    const LEASE: Duration = ms(8_000);
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            let time_to_replace = async |owner: usize| {
+                let began = world.now();
+                fleet.kill(owner);
+                world.evict(owner);
+                let other = fleet.addresses().find(|it| fleet.node(*it).is_some()).unwrap();
+                succeed(client, other, upsert(client, [1], 0)).await;
+                world.now() - began
+            };
+            let (owner, _) = create(client).await;
+            give_lease(client, owner, LEASE);
+            sleep(LEASE * 3).await;
+            assert_eq!(world.storage.roster().unwrap().lease, LEASE, "a member still has it");
+            assert!(time_to_replace(owner).await >= LEASE * 5 / 4);
 
-#[test]
-fn a_rolling_restart_turns_the_lease_on_and_off_and_the_status_shows_it() {
-    let read_roster = |plan: &mut Plan| (plan.lease, plan.sponsors) = (Duration::ZERO, 0);
-    tell(read_roster, async |client| {
-        let fleet = &client.fleet;
-        create(client).await;
-        for (lease, waits_for_bucket) in [(ms(3_000), false), (ms(0), true)] {
-            let lease_ms = lease.as_millis() as u64;
-            for address in fleet.addresses() {
-                fleet.restart_with_lease(address, lease).await;
-                let status = client.manage("GET", "/admin/status".into(), ().into()).await;
-                let members =
-                    ["nodes", "indexers"].map(|it| status[it].as_array().unwrap().clone());
-                let restarted = members.iter().flatten().filter(|it| it["lease_ms"] == lease_ms);
-                assert_eq!(restarted.count(), address + 1, "{status}");
-                assert_eq!(status["lease_ms"], 3_000, "an evicted lease may still be running");
-                succeed(client, address % 3, upsert(client, [1], 0)).await;
-            }
-            sleep(ms(10_000)).await;
-            assert_eq!(fleet.world.storage.roster().unwrap().lease, lease);
-            succeed(client, 0, READ).await;
-            let began = fleet.world.now();
-            succeed(client, 0, READ).await;
-            assert_eq!(fleet.world.now() - began >= ms(100), waits_for_bucket);
-        }
-    });
+            let is_forgotten = || world.storage.roster().unwrap().lease.is_zero();
+            world.wait_for(LEASE * 3, is_forgotten).await.expect("nobody has a lease any more");
+            assert!(time_to_replace(fleet.holders(NAME)[0]).await < LEASE / 2);
+        },
+    );
 }

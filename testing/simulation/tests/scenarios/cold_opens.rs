@@ -12,7 +12,7 @@ const HEAD: &str = "heads/tenant";
 const FLOOR: &str = "floors/tenant";
 
 fn soon_idle(plan: &mut Plan) {
-    (plan.lease, plan.sponsors, plan.weather) = (ms(0), 3, Weather::fair(150..=150));
+    (plan.sponsors, plan.weather) = (3, Weather::fair(150..=150));
     (plan.settings.idle_release, plan.settings.purge_within) = (ms(3_000), ms(86_400_000));
 }
 
@@ -184,7 +184,7 @@ fn a_name_that_was_only_claimed_is_not_listed_though_rubbish_replaces_one_of_its
     let slot = "namespaces/tenant/log/0000000001/000000000000";
     for spoilt in [slot, &world::mirror_of(slot).unwrap()] {
         tell(
-            |plan| (plan.lease, plan.sponsors) = (ms(0), 3),
+            |plan| plan.sponsors = 3,
             async |client| {
                 let storage = &client.fleet.world.storage;
                 client.perform(NAME, remove(1)).await;

@@ -9,7 +9,7 @@ use super::*;
 const ROUND_TRIP: Duration = ms(150);
 
 fn with_sponsors(plan: &mut Plan) {
-    (plan.lease, plan.sponsors, plan.weather) = (ms(0), 3, Weather::fair(150..=150));
+    (plan.sponsors, plan.weather) = (3, Weather::fair(150..=150));
 }
 
 /// The write is not recorded, so any effect that it has on the original bucket is a violation.

@@ -49,7 +49,7 @@ fn a_copy_whose_fold_fails_keeps_its_snapshot_of_a_source_that_was_deleted() {
 #[test]
 fn a_namespace_that_is_copied_onto_itself_gets_no_deleted_row_back() {
     tell(
-        |plan| plan.lease = Duration::ZERO,
+        |_| {},
         async |client| {
             for delay_ms in (0..200).step_by(10) {
                 client.perform(NAME, upsert(client, [1], 0)).await;
@@ -355,7 +355,7 @@ fn abandoned_copies_keep_no_deleted_sources_rows_among_the_destinations_objects(
         |plan| {
             plan.settings.purge_within = ms(300_000);
             // An attempt is too brief only if it must wait for the roster.
-            (plan.lease, plan.sponsors) = (Duration::ZERO, 0);
+            plan.sponsors = 0;
         },
         async |client| {
             let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
@@ -380,7 +380,7 @@ fn abandoned_copies_keep_no_deleted_sources_rows_on_a_node_that_has_sponsors() {
     tell(
         |plan| {
             plan.settings.purge_within = ms(300_000);
-            (plan.lease, plan.sponsors) = (Duration::ZERO, 3);
+            plan.sponsors = 3;
         },
         async |client| {
             let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;

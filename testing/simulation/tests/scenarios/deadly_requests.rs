@@ -679,15 +679,13 @@ pub(super) async fn count_owners_that_die_with(client: &Client, operation: &Oper
 #[test]
 fn a_read_that_kills_its_node_counts_though_its_router_has_lost_the_bucket() {
     // The read is held on its owner by having to wait for the roster.
-    lose_a_read_beside_an_outage(|plan| {
-        (plan.nodes, plan.lease, plan.sponsors) = (NODES, ms(0), 0)
-    });
+    lose_a_read_beside_an_outage(|plan| (plan.nodes, plan.sponsors) = (NODES, 0));
 }
 
 #[test]
 fn a_read_that_kills_its_node_counts_in_an_outage_with_sponsors_too() {
     lose_a_read_beside_an_outage(|plan| {
-        (plan.nodes, plan.lease, plan.sponsors) = (NODES, ms(0), 3);
+        (plan.nodes, plan.sponsors) = (NODES, 3);
         // Here it is held by having to wait for a segment.
         (plan.cache_bytes, plan.has_disks) = (1, false);
     });

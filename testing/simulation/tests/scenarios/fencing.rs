@@ -7,7 +7,7 @@ const LONG_ENOUGH: Duration = ms(20_000);
 
 /// Four nodes and an indexer, so that a node survives any owner and two of its sponsors.
 fn sponsored(plan: &mut Plan) {
-    (plan.nodes, plan.lease, plan.sponsors) = (4, Duration::ZERO, 3);
+    (plan.nodes, plan.sponsors) = (4, 3);
 }
 
 /// Creates the namespace. Gives its owner and that many of its sponsors, and a node that is none of them.

@@ -65,9 +65,9 @@ fn a_deleted_namespace_leaves_no_floor() {
 
 #[test]
 #[should_panic(expected = "known bug small_promises_given_up")]
-fn with_a_lease_a_warm_query_reads_nothing_long_after_an_outage() {
+fn with_sponsors_a_warm_query_reads_nothing_long_after_an_outage() {
     tell(
-        |plan| plan.lease = ms(1_000),
+        |plan| plan.sponsors = 3,
         async |client| {
             let (world, (owner, _)) = (&client.fleet.world, create(client).await);
             client.await_index(NAME).await;

@@ -310,7 +310,7 @@ fn a_node_that_dropped_large_packets_returns_once_they_pass_and_no_other_ever_le
 fn a_fault_that_all_share_evicts_nobody_while_sponsors_change() {
     for is_bucket_slow in [true, false] {
         tell(
-            |plan| (plan.nodes, plan.lease, plan.sponsors) = (5, Duration::ZERO, 3),
+            |plan| (plan.nodes, plan.sponsors) = (5, 3),
             async |client| {
                 let (world, _) = (&client.fleet.world, create(client).await);
                 let members = || {

@@ -41,10 +41,6 @@ fn deletion() -> Request {
     ("DELETE", NAMESPACE, Value::Null)
 }
 
-fn without_a_lease(plan: &mut Plan) {
-    plan.lease = Duration::ZERO;
-}
-
 #[test]
 fn another_change_under_a_used_key_is_refused() {
     tell(
@@ -76,24 +72,27 @@ fn requests_that_change_nothing_do_not_hold_up_writes() {
     let unpin = ("PATCH", METADATA, json!({"pinning": null}));
     let cases = [(true, write("wrong type"), 400), (true, unpin, 200), (false, deletion(), 404)];
     for (exists, request, status) in cases {
-        tell(without_a_lease, async |client| {
-            let world = &client.fleet.world;
-            if exists {
-                assert_eq!(call(client, 0, 1, write(1)).await, 200);
-            }
-            let refusals = join_all((0..300).map(async |index| {
-                sleep(ms(index * 40)).await;
-                let seen = call(client, 0, 1_000 + index, request.clone()).await;
-                assert!(seen == status || !exists && seen == 200, "{seen}");
-            }));
-            let sound = async {
-                sleep(ms(11_000)).await;
-                let began = world.now();
-                assert_eq!(call(client, 0, 2, write(2)).await, 200);
-                assert!(world.now() < began + ms(3_000), "it took {:?}", world.now() - began);
-            };
-            tokio::join!(biased; refusals, sound);
-        });
+        tell(
+            |_| {},
+            async |client| {
+                let world = &client.fleet.world;
+                if exists {
+                    assert_eq!(call(client, 0, 1, write(1)).await, 200);
+                }
+                let refusals = join_all((0..300).map(async |index| {
+                    sleep(ms(index * 40)).await;
+                    let seen = call(client, 0, 1_000 + index, request.clone()).await;
+                    assert!(seen == status || !exists && seen == 200, "{seen}");
+                }));
+                let sound = async {
+                    sleep(ms(11_000)).await;
+                    let began = world.now();
+                    assert_eq!(call(client, 0, 2, write(2)).await, 200);
+                    assert!(world.now() < began + ms(3_000), "it took {:?}", world.now() - began);
+                };
+                tokio::join!(biased; refusals, sound);
+            },
+        );
     }
 }
 
@@ -160,50 +159,57 @@ fn an_owner_that_wakes_after_its_receipts_were_collected_reports_no_damage() {
     for request in
         [write("wrong type"), deletion(), ("PATCH", METADATA, json!({"read_only": true}))]
     {
-        tell(without_a_lease, async |client| {
-            let fleet = &client.fleet;
-            store_receipts(client).await;
-            fleet.replace_all().await;
-            client.insist(0, "keyed", &Operation::Exists).await;
-            let owner = fleet.holders("keyed")[0];
-            // It has the request in hand, and has yet to hear of its eviction when it wakes.
-            let frozen = fleet.computer(owner).unwrap().freeze();
-            let wake = async {
-                sleep(ms(5_000)).await;
-                let other = (owner + 1) % 3;
-                assert_eq!(call(client, other, 3, write(3)).await, 200);
-                sleep(ms(330_000)).await;
-                drop(frozen);
-            };
-            let (status, ()) = tokio::join!(biased; call(client, owner, 4, request.clone()), wake);
-            assert_ne!(status, 500);
-        });
+        tell(
+            |_| {},
+            async |client| {
+                let fleet = &client.fleet;
+                store_receipts(client).await;
+                fleet.replace_all().await;
+                client.insist(0, "keyed", &Operation::Exists).await;
+                let owner = fleet.holders("keyed")[0];
+                // It has the request in hand, and has yet to hear of its eviction when it wakes.
+                let frozen = fleet.computer(owner).unwrap().freeze();
+                let wake = async {
+                    sleep(ms(5_000)).await;
+                    let other = (owner + 1) % 3;
+                    assert_eq!(call(client, other, 3, write(3)).await, 200);
+                    sleep(ms(330_000)).await;
+                    drop(frozen);
+                };
+                let (status, ()) =
+                    tokio::join!(biased; call(client, owner, 4, request.clone()), wake);
+                assert_ne!(status, 500);
+            },
+        );
     }
 }
 
 #[test]
 fn an_orderly_stop_fails_no_update_of_a_schema_or_of_settings() {
-    tell(without_a_lease, async |client| {
-        let fleet = &client.fleet;
-        assert_eq!(call(client, 0, 1, write(1)).await, 200);
-        let owner = fleet.holders("keyed")[0];
-        let updates = [
-            ("POST", "/v1/namespaces/keyed/schema", json!({"court": {"type": "string"}})),
-            ("PATCH", METADATA, json!({"pinning": null})),
-            ("PATCH", "/v1/namespaces/keyed/purge", json!({"within_seconds": 7200})),
-        ];
-        let updating = join_all((0..300).map(async |index| {
-            sleep(ms(index * 50)).await;
-            let (method, path, body) = updates[index as usize % 3].clone();
-            let request = http::Request::builder().method(method).uri(path);
-            assert_eq!(send(client, (owner + 1) % 3, request, body).await, 200, "{path}");
-        }));
-        let stop = async {
-            sleep(ms(2_000)).await;
-            fleet.stop(owner).await;
-        };
-        tokio::join!(biased; updating, stop);
-    });
+    tell(
+        |_| {},
+        async |client| {
+            let fleet = &client.fleet;
+            assert_eq!(call(client, 0, 1, write(1)).await, 200);
+            let owner = fleet.holders("keyed")[0];
+            let updates = [
+                ("POST", "/v1/namespaces/keyed/schema", json!({"court": {"type": "string"}})),
+                ("PATCH", METADATA, json!({"pinning": null})),
+                ("PATCH", "/v1/namespaces/keyed/purge", json!({"within_seconds": 7200})),
+            ];
+            let updating = join_all((0..300).map(async |index| {
+                sleep(ms(index * 50)).await;
+                let (method, path, body) = updates[index as usize % 3].clone();
+                let request = http::Request::builder().method(method).uri(path);
+                assert_eq!(send(client, (owner + 1) % 3, request, body).await, 200, "{path}");
+            }));
+            let stop = async {
+                sleep(ms(2_000)).await;
+                fleet.stop(owner).await;
+            };
+            tokio::join!(biased; updating, stop);
+        },
+    );
 }
 
 const SECRET_ID: &str = "jane.doe@example.com";

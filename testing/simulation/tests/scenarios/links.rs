@@ -20,11 +20,11 @@ const TENANTS: usize = 24;
 async fn cold_tenants(
     world: &Arc<World>,
     nodes: usize,
-    lease: Duration,
+    sponsors: usize,
     tenants: usize,
 ) -> (Client, Vec<String>) {
     let mut plan = Plan::default();
-    (plan.nodes, plan.lease, plan.cache_bytes, plan.has_disks) = (nodes, lease, 1, false);
+    (plan.nodes, plan.sponsors, plan.cache_bytes, plan.has_disks) = (nodes, sponsors, 1, false);
     let client = Client::new(Fleet::launch(world, plan));
     client.fleet.settle().await;
     let names = Vec::from_iter((0..tenants).map(|number| format!("tenant-{number}")));
@@ -40,7 +40,7 @@ async fn cold_tenants(
 #[test]
 fn a_store_with_half_the_bandwidth_needed_costs_no_member_and_recovers_when_the_load_ends() {
     let told = world::run(0, async |world| {
-        let (client, names) = cold_tenants(&world, NODES, ms(1_000), TENANTS).await;
+        let (client, names) = cold_tenants(&world, NODES, 3, TENANTS).await;
         let round = async |second: u64| {
             sleep(ms(1_000 * second)).await;
             let mut attempts = Vec::new();
@@ -82,7 +82,7 @@ fn a_store_with_half_the_bandwidth_needed_costs_no_member_and_recovers_when_the_
         assert!(round(0).await);
         let took = world.now() - began;
         println!("{needed} B/s needed; roster read in {longest:?}; a round now takes {took:?}");
-        assert!(longest < ms(1_000), "a read of the roster took longer than a lease");
+        assert!(longest < ms(1_000), "a read of the roster took longer than a second");
         assert!(took < ms(4_000), "its bytes alone take 2 s");
         assert_eq!(world.storage.roster().unwrap().version, members);
         client.check();
@@ -191,9 +191,9 @@ struct Flooded {
 }
 
 /// Each tenant is asked once a second, for 10 s in fair weather and then for 30 s in this one.
-fn flood(lease: Duration, tenants: usize, weather: Weather) -> Flooded {
+fn flood(sponsors: usize, tenants: usize, weather: Weather) -> Flooded {
     let told = world::run(0, async |world| {
-        let (client, names) = cold_tenants(&world, 1, lease, tenants).await;
+        let (client, names) = cold_tenants(&world, 1, sponsors, tenants).await;
         let members = || {
             Vec::from_iter(world.storage.roster().unwrap().members.iter().map(|it| it.incarnation))
         };
@@ -228,9 +228,8 @@ fn narrow(bytes_per_second: u64) -> Weather {
 
 #[test]
 fn cold_queries_over_a_link_that_has_narrowed_cost_no_member_and_the_node_is_soon_ready_again() {
-    for (lease, tenants, rate) in [(1_000, 8, 2_000_000), (0, 8, 1_000_000), (1_000, 24, 2_000_000)]
-    {
-        let flooded = flood(ms(lease), tenants, narrow(rate));
+    for (sponsors, tenants, rate) in [(3, 8, 2_000_000), (0, 8, 1_000_000), (3, 24, 2_000_000)] {
+        let flooded = flood(sponsors, tenants, narrow(rate));
         let is_soon_ready = flooded.unready.is_none_or(|(_, last)| last < ms(6_000));
         assert!(flooded.are_members_kept && is_soon_ready && flooded.answers > 0, "{flooded:?}");
     }
@@ -240,7 +239,7 @@ fn cold_queries_over_a_link_that_has_narrowed_cost_no_member_and_the_node_is_soo
 fn a_bucket_that_has_become_slow_is_not_taken_for_a_narrow_link() {
     let erratic = Weather { slow: 0.3, ..Weather::fair(100..=200) };
     for weather in [Weather::fair(600..=900), erratic] {
-        let flooded = flood(ms(0), 8, weather);
+        let flooded = flood(0, 8, weather);
         assert!(flooded.are_members_kept && flooded.answers >= 180, "{flooded:?}");
     }
 }
@@ -248,10 +247,10 @@ fn a_bucket_that_has_become_slow_is_not_taken_for_a_narrow_link() {
 #[test]
 fn a_bucket_whose_delay_varies_widely_costs_no_cold_query() {
     let erratic = Weather { slow: 0.3, ..Weather::fair(100..=200) };
-    for (lease, weather) in
-        [(0, erratic), (0, Weather::fair(100..=900)), (1_000, Weather::fair(100..=900))]
+    for (sponsors, weather) in
+        [(0, erratic), (0, Weather::fair(100..=900)), (3, Weather::fair(100..=900))]
     {
-        let flooded = flood(ms(lease), 8, weather);
+        let flooded = flood(sponsors, 8, weather);
         assert!(flooded.are_members_kept && flooded.answers == 8 * 30, "{flooded:?}");
     }
 }
@@ -259,7 +258,7 @@ fn a_bucket_whose_delay_varies_widely_costs_no_cold_query() {
 #[test]
 fn an_outage_that_follows_a_narrow_link_is_noticed_as_soon_as_any_other() {
     let told = world::run(0, async |world| {
-        let (client, names) = cold_tenants(&world, 1, ms(0), 8).await;
+        let (client, names) = cold_tenants(&world, 1, 0, 8).await;
         world.storage.set_weather(narrow(2_000_000));
         let outage = async {
             sleep(ms(3_000)).await;
@@ -277,14 +276,14 @@ fn an_outage_that_follows_a_narrow_link_is_noticed_as_soon_as_any_other() {
 #[test]
 #[should_panic(expected = "known bug narrow_link_ends_lease")]
 fn a_burst_of_reads_that_takes_the_link_over_ten_seconds_to_go_round_costs_no_member() {
-    let flooded = flood(ms(0), 24, narrow(500_000));
+    let flooded = flood(0, 24, narrow(500_000));
     assert!(flooded.are_members_kept, "known bug narrow_link_ends_lease: {flooded:?}");
 }
 
 #[test]
 #[should_panic(expected = "known bug narrow_link_ends_lease")]
-fn a_node_with_a_lease_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed() {
-    let flooded = flood(ms(1_000), 8, narrow(2_000_000));
+fn a_node_with_sponsors_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed() {
+    let flooded = flood(3, 8, narrow(2_000_000));
     assert!(
         flooded.unready.is_none() && flooded.are_members_kept,
         "known bug narrow_link_ends_lease: {flooded:?}"

@@ -110,11 +110,6 @@ fn tell(adjust: impl Fn(&mut Plan), story: impl AsyncFn(&Client)) {
     }
 }
 
-/// The most that a follower's probe takes longer than under a lease, which lets it read the head beside the log.
-fn second_trip_of_a_probe(fleet: &Fleet) -> Duration {
-    if fleet.plan.lease.is_zero() { ms(200) } else { Duration::ZERO }
-}
-
 /// For a cluster in which log slots still have one key.
 fn without_mirrors(plan: &mut Plan) {
     let place = features::ALL.iter().position(|it| *it == features::FORMAT_6);

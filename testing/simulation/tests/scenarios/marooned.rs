@@ -3,7 +3,7 @@
 use super::*;
 
 fn with_spare_sponsors(plan: &mut Plan) {
-    (plan.nodes, plan.indexers, plan.lease, plan.sponsors) = (6, 0, Duration::ZERO, 3);
+    (plan.nodes, plan.indexers, plan.sponsors) = (6, 0, 3);
     plan.weather = Weather::fair(2..=5);
 }
 

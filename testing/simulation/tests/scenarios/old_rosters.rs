@@ -45,9 +45,9 @@ async fn answer_after_a_rollback(
 
 #[test]
 fn a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen() {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         tell(
-            |plan| plan.lease = lease,
+            |plan| plan.sponsors = sponsors,
             async |client| {
                 assert!(!answer_after_a_rollback(client, true, true).await);
                 client.fleet.settle().await;
@@ -58,9 +58,9 @@ fn a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_ha
 
 #[test]
 fn a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it() {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         tell(
-            |plan| plan.lease = lease,
+            |plan| plan.sponsors = sponsors,
             async |client| assert!(!answer_after_a_rollback(client, false, false).await),
         );
     }
@@ -115,9 +115,9 @@ async fn is_stale_after_a_rollback(
 
 #[test]
 fn a_node_that_knows_that_it_slept_refuses_even_if_the_floor_goes_back_too() {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         tell(
-            |plan| plan.lease = lease,
+            |plan| plan.sponsors = sponsors,
             async |client| assert!(!is_stale_after_a_rollback(client, false, |[_, it]| it).await),
         );
     }
@@ -126,10 +126,7 @@ fn a_node_that_knows_that_it_slept_refuses_even_if_the_floor_goes_back_too() {
 #[test]
 fn a_node_whose_clock_stood_still_refuses_if_the_floor_is_lost_damaged_or_older_still() {
     for harm in [|_| None, |_| Some("damaged".into()), |[oldest, _]: [Option<Bytes>; 2]| oldest] {
-        tell(
-            |plan| plan.lease = ms(0),
-            async |client| assert!(!is_stale_after_a_rollback(client, true, harm).await),
-        );
+        tell(|_| {}, async |client| assert!(!is_stale_after_a_rollback(client, true, harm).await));
     }
 }
 
@@ -138,7 +135,7 @@ fn a_node_whose_clock_stood_still_refuses_if_the_floor_is_lost_damaged_or_older_
 #[should_panic(expected = "known bug old_roster")]
 fn a_node_whose_clock_stood_still_refuses_if_the_floor_is_put_back_exactly_as_it_knew_it() {
     tell(
-        |plan| plan.lease = ms(0),
+        |_| {},
         async |client| {
             let is_stale = is_stale_after_a_rollback(client, true, |[_, it]| it).await;
             assert!(!is_stale, "known bug old_roster: the deleted row is returned");
@@ -149,7 +146,7 @@ fn a_node_whose_clock_stood_still_refuses_if_the_floor_is_put_back_exactly_as_it
 #[test]
 fn a_node_whose_clock_stood_still_answers_nothing_from_an_old_roster_while_a_peer_lives() {
     tell(
-        |plan| (plan.lease, plan.weather) = (ms(0), Weather::fair(1..=3)),
+        |plan| plan.weather = Weather::fair(1..=3),
         async |client| {
             let (fleet, (owner, other)) = (&client.fleet, create(client).await);
             let storage = &fleet.world.storage;
@@ -172,7 +169,7 @@ fn a_node_whose_clock_stood_still_answers_nothing_from_an_old_roster_while_a_pee
 #[test]
 fn a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head() {
     tell(
-        |plan| plan.lease = ms(0),
+        |_| {},
         async |client| {
             let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
             client.await_index(NAME).await;
@@ -195,7 +192,7 @@ fn a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head() {
 #[test]
 fn nobody_builds_on_a_roster_that_is_older_than_its_floor() {
     tell(
-        |plan| plan.lease = ms(0),
+        |_| {},
         async |client| {
             let (fleet, (owner, other)) = (&client.fleet, create(client).await);
             let storage = &fleet.world.storage;
@@ -275,7 +272,7 @@ fn a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced() {
 #[test]
 fn a_node_whose_reads_were_held_up_refuses_even_if_the_floor_goes_back_too() {
     tell(
-        |plan| (plan.lease, plan.weather) = (ms(0), Weather::fair(5..=10)),
+        |plan| plan.weather = Weather::fair(5..=10),
         async |client| {
             let (fleet, (owner, other)) = (&client.fleet, create(client).await);
             let (world, storage) = (&fleet.world, &fleet.world.storage);
@@ -305,9 +302,9 @@ fn a_node_whose_reads_were_held_up_refuses_even_if_the_floor_goes_back_too() {
 /// Each owner then reads its head for every query, and finds its successor there during a handover.
 #[test]
 fn a_floor_that_keeps_vanishing_raises_no_false_alarm_while_nodes_restart_in_turn() {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         tell(
-            |plan| plan.lease = lease,
+            |plan| plan.sponsors = sponsors,
             async |client| {
                 let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
                 create(client).await;

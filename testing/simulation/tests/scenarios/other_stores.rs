@@ -72,9 +72,9 @@ async fn write_to_a_copy(client: &Client, age: Duration, delay: Duration) -> boo
 
 #[test]
 fn a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced() {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         tell(
-            |plan| plan.lease = lease,
+            |plan| plan.sponsors = sponsors,
             async |client| assert!(!write_to_a_copy(client, ms(2_000), ms(2_000)).await),
         );
     }
@@ -101,10 +101,10 @@ async fn change_a_copy_at_once(client: &Client, age: Duration, change: Operation
 
 #[test]
 fn no_write_is_acknowledged_in_the_first_second_on_a_copy() {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         for change in [remove(1), Operation::Delete] {
             tell(
-                |plan| plan.lease = lease,
+                |plan| plan.sponsors = sponsors,
                 async |client| {
                     assert!(!change_a_copy_at_once(client, ms(2_000), change.clone()).await)
                 },
@@ -162,9 +162,9 @@ fn a_node_that_is_led_to_a_copy_without_pulses_stops() {
 /// It comes back by itself once the endpoints are mended, which the story's last read shows.
 #[test]
 fn a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops() {
-    for (lease, remains) in [(ms(0), None), (ms(1_000), None), (ms(0), Some(Bytes::new()))] {
+    for (sponsors, remains) in [(0, None), (3, None), (0, Some(Bytes::new()))] {
         tell(
-            |plan| plan.lease = lease,
+            |plan| plan.sponsors = sponsors,
             async |client| {
                 assert!(!write_to_a_copy_without_pulses(client, true, remains.clone()).await);
                 sleep(ms(5_000)).await;
@@ -219,7 +219,7 @@ fn a_node_that_slept_for_hours_serves_again_though_its_last_peer_has_gone() {
     for is_frozen in [false, true] {
         let told = world::run(0, async |world| {
             let mut plan = Plan::default();
-            (plan.nodes, plan.indexers, plan.lease) = (2, 0, ms(0));
+            (plan.nodes, plan.indexers) = (2, 0);
             let client = Client::new(Fleet::launch(&world, plan));
             client.fleet.settle().await;
             let (sleeper, _) = create(&client).await;
@@ -243,7 +243,7 @@ fn no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept() 
     let is_acknowledged = |nap| {
         let told = world::run(0, async |world| {
             let mut plan = Plan::default();
-            (plan.nodes, plan.indexers, plan.lease) = (2, 0, ms(0));
+            (plan.nodes, plan.indexers) = (2, 0);
             let client = Client::new(Fleet::launch(&world, plan));
             client.fleet.settle().await;
             let (sleeper, _) = create(&client).await;
@@ -304,9 +304,9 @@ fn a_pulse_that_is_deleted_or_damaged_is_written_anew() {
 /// The copy's roster and head both still name it. Only its pulse shows that they are old.
 #[test]
 fn a_node_that_was_replaced_in_its_sleep_answers_nothing_when_it_wakes_on_an_old_copy() {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         tell(
-            |plan| plan.lease = lease,
+            |plan| plan.sponsors = sponsors,
             async |client| {
                 let (fleet, (owner, other)) = (&client.fleet, create(client).await);
                 let storage = &fleet.world.storage;

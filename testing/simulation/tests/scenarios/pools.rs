@@ -15,7 +15,9 @@ fn nodes_outlast<Fault>(part: impl Fn(&Client, usize, usize) -> Fault) {
         let adjust = |plan: &mut Plan| (plan.nodes, plan.indexers) = (nodes, indexers);
         tell(adjust, async |client| {
             // Of two that have no witness, the later to join gives way.
-            client.fleet.restart_with_lease(0, client.fleet.plan.lease).await;
+            client.fleet.stop(0).await;
+            client.fleet.start(0);
+            client.fleet.settle().await;
             client.perform(NAME, upsert(client, 0..20, 0)).await;
             sleep(ms(5_000)).await;
             let before = incarnations(client);

@@ -11,7 +11,7 @@ fn busy_namespaces_share_a_budget_of_puts_which_delays_no_client_that_is_alone()
     tell(
         |plan| {
             (plan.nodes, plan.indexers, plan.settings.max_open_namespaces) = (1, 3, 1000);
-            (plan.lease, plan.sponsors, plan.weather) = (ms(0), 3, Weather::fair(150..=150));
+            (plan.sponsors, plan.weather) = (3, Weather::fair(150..=150));
         },
         async |client| {
             let world = &client.fleet.world;

@@ -228,7 +228,7 @@ fn an_owner_that_may_be_stale_refuses_a_write_rather_than_report_damage() {
 #[test]
 fn with_sponsors_a_namespace_is_taken_over_within_ten_seconds_of_replacing_every_process() {
     tell(
-        |plan| (plan.lease, plan.sponsors) = (Duration::ZERO, 3),
+        |plan| plan.sponsors = 3,
         async |client| {
             let (fleet, world) = (&client.fleet, &client.fleet.world);
             create(client).await;

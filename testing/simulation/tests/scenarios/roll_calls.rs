@@ -9,12 +9,12 @@ use super::*;
 /// Less than any request to the bucket takes.
 const BETWEEN_PEERS: Duration = ms(99);
 
-fn without_lease(plan: &mut Plan, nodes: usize, sponsors: usize) {
-    (plan.nodes, plan.lease, plan.sponsors) = (nodes, Duration::ZERO, sponsors);
+fn nodes_and_sponsors(plan: &mut Plan, nodes: usize, sponsors: usize) {
+    (plan.nodes, plan.sponsors) = (nodes, sponsors);
 }
 
 fn with_sponsors(plan: &mut Plan) {
-    without_lease(plan, 4, 3);
+    nodes_and_sponsors(plan, 4, 3);
 }
 
 async fn await_sponsors(fleet: &Fleet) {
@@ -44,7 +44,7 @@ fn queries_add_no_reads_of_the_roster_on_4_64_or_256_nodes() {
     for nodes in [4, 64, 256] {
         let told = world::run(0, async |world| {
             let mut plan = Plan::default();
-            without_lease(&mut plan, nodes, 3);
+            nodes_and_sponsors(&mut plan, nodes, 3);
             let client = Client::new(Fleet::launch(&world, plan));
             client.fleet.settle().await;
             let names = Vec::from_iter((0..nodes).map(|number| format!("tenant-{number}")));
@@ -72,7 +72,7 @@ fn queries_add_no_reads_of_the_roster_on_4_64_or_256_nodes() {
 fn writes_on_every_one_of_128_nodes_leave_most_of_the_rosters_key_free() {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
-        without_lease(&mut plan, 128, 3);
+        nodes_and_sponsors(&mut plan, 128, 3);
         let client = Client::new(Fleet::launch(&world, plan));
         client.fleet.settle().await;
         let write = async |number: usize, times| {
@@ -116,7 +116,7 @@ fn no_query_waits_for_the_bucket_when_one_sponsor_is_paused_killed_or_stopped() 
 #[test]
 fn two_nodes_that_won_a_split_keep_each_other_as_sponsors() {
     tell(
-        |plan| without_lease(plan, 3, 3),
+        |plan| nodes_and_sponsors(plan, 3, 3),
         async |client| {
             let (fleet, world) = (&client.fleet, &client.fleet.world);
             create(client).await;
@@ -187,7 +187,7 @@ fn an_owner_that_has_not_heard_of_its_handovers_swap_stops_once_its_successor_se
 #[test]
 fn an_unfenced_owners_namespace_takes_no_writes_but_answers_what_is_not_in_doubt() {
     tell(
-        |plan| without_lease(plan, 5, 3),
+        |plan| nodes_and_sponsors(plan, 5, 3),
         async |client| {
             let (fleet, world, (owner, _)) =
                 (&client.fleet, &client.fleet.world, create(client).await);
@@ -217,7 +217,7 @@ fn an_unfenced_owners_namespace_takes_no_writes_but_answers_what_is_not_in_doubt
 #[test]
 fn a_query_that_is_restarted_waits_for_no_second_proof() {
     tell(
-        |plan| without_lease(plan, 3, 0),
+        |plan| nodes_and_sponsors(plan, 3, 0),
         async |client| {
             let (fleet, (owner, _)) = (&client.fleet, create(client).await);
             let (node, host) = (fleet.node(owner).unwrap(), fleet.computer(owner).unwrap().host());
@@ -247,7 +247,7 @@ fn a_query_that_is_restarted_waits_for_no_second_proof() {
 #[test]
 fn a_followers_query_that_is_restarted_asks_no_second_question_but_a_later_query_does() {
     tell(
-        |plan| without_lease(plan, 3, 0),
+        |plan| nodes_and_sponsors(plan, 3, 0),
         async |client| {
             let (fleet, (owner, _)) = (&client.fleet, create(client).await);
             let (follower, name) = ((owner + 1) % 3, Name::new(NAME).unwrap());
@@ -287,7 +287,7 @@ fn a_followers_query_that_is_restarted_asks_no_second_question_but_a_later_query
 #[test]
 fn a_slow_store_gets_no_more_reads_of_the_roster_than_an_idle_node_makes() {
     tell(
-        |plan| without_lease(plan, 1, 0),
+        |plan| nodes_and_sponsors(plan, 1, 0),
         async |client| {
             let (world, (owner, _)) = (&client.fleet.world, create(client).await);
             world.storage.set_weather(world::Weather::fair(1_500..=1_600));

@@ -82,11 +82,15 @@ fn a_follower_answers_its_nodes_first_query_while_the_owner_is_away() {
 }
 
 #[test]
-fn followers_outlast_a_long_quarantine_in_which_no_query_comes() {
+fn followers_outlast_the_wait_for_an_old_lease_in_which_no_query_comes() {
     tell(
-        |plan| plan.lease = ms(30_000),
+        |_| {},
         async |client| {
             let (owner, other) = create_pinned(client).await;
+            super::followers::edit_roster(client, |roster| {
+                roster.lease = ms(30_000);
+                roster.members.iter_mut().for_each(|it| it.lease = None);
+            });
             client.fleet.kill(owner);
             sleep(ms(25_000)).await;
             succeed(client, other, READ).await;
@@ -96,9 +100,9 @@ fn followers_outlast_a_long_quarantine_in_which_no_query_comes() {
 
 #[test]
 fn in_an_outage_new_requests_are_refused_at_once_whatever_they_would_wait_for() {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         tell(
-            |plan| plan.lease = lease,
+            |plan| plan.sponsors = sponsors,
             async |client| {
                 create_pinned(client).await;
                 let _outage = client.fleet.world.sever(Place::Processes, Place::Bucket);
@@ -132,10 +136,12 @@ fn a_read_that_is_under_way_when_an_outage_begins_is_refused_once_that_is_notice
     use Awaited::*;
     let cases = [Opening, Rows, Listing, SilentOwner, Probe];
     let mut late = Vec::new();
-    for (lease, awaited) in [0, 1_000].into_iter().flat_map(|lease| cases.map(|it| (lease, it))) {
+    for (sponsors, awaited) in
+        [0, 3].into_iter().flat_map(|sponsors| cases.map(|it| (sponsors, it)))
+    {
         let told = world::run(0, async |world| {
             let mut plan = Plan::default();
-            plan.lease = ms(lease);
+            plan.sponsors = sponsors;
             if awaited == Rows {
                 (plan.cache_bytes, plan.has_disks) = (1, false);
             }
@@ -160,7 +166,7 @@ fn a_read_that_is_under_way_when_an_outage_begins_is_refused_once_that_is_notice
             }
             world.now() - began
         });
-        late.extend(Some((lease, awaited, told.unwrap())).filter(|it| it.2 > ms(4_300)));
+        late.extend(Some((sponsors, awaited, told.unwrap())).filter(|it| it.2 > ms(4_300)));
     }
     assert_eq!(late, []);
 }
@@ -172,9 +178,9 @@ fn in_an_outage_no_read_waits_for_a_deletion_that_was_under_way_when_it_began() 
         ("GET", format!("/v1/namespaces/{NAME}/metadata"), Value::Null),
         ("GET", format!("/v1/namespaces/{NAME}/purge"), Value::Null),
     ];
-    for (lease, head_start) in [(0, 50), (0, 250), (0, 450), (1_000, 50), (1_000, 250)] {
+    for (sponsors, head_start) in [(0, 50), (0, 250), (0, 450), (3, 50), (3, 250)] {
         tell(
-            |plan| plan.lease = ms(lease),
+            |plan| plan.sponsors = sponsors,
             async |client| {
                 let (world, (owner, _)) = (&client.fleet.world, create(client).await);
                 let outage = async {
@@ -199,9 +205,9 @@ fn in_an_outage_no_read_waits_for_a_deletion_that_was_under_way_when_it_began() 
 
 #[test]
 fn in_an_outage_no_request_waits_for_an_owner_that_is_silent_too() {
-    for (lease, is_pinned) in [(0, false), (0, true), (1_000, false), (1_000, true)] {
+    for (sponsors, is_pinned) in [(0, false), (0, true), (3, false), (3, true)] {
         tell(
-            |plan| plan.lease = ms(lease),
+            |plan| plan.sponsors = sponsors,
             async |client| {
                 let fleet = &client.fleet;
                 create(client).await;

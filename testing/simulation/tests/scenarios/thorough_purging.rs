@@ -144,7 +144,7 @@ fn a_put_that_lands_after_every_marker_has_gone_is_collected() {
 #[test]
 fn an_entry_that_a_frozen_owner_uploads_on_waking_is_collected() {
     let adjust = |plan: &mut Plan| {
-        (plan.lease, plan.settings.purge_within) = (ms(0), ms(40_000));
+        plan.settings.purge_within = ms(40_000);
         plan.settings.idempotency_window = ms(10_000);
     };
     tell(adjust, async |client| {

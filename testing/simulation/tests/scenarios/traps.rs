@@ -82,10 +82,10 @@ fn lost_replies_late_landings_and_conflicts_commit_once_and_fence_nobody() {
 
 #[test]
 fn a_deposed_owner_never_answers_from_old_state_nor_its_successor_early() {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         let adjust = |plan: &mut Plan| {
-            (plan.lease, plan.weather, plan.clock_rates) =
-                (lease, Weather::fair(1..=5), vec![0.9, 1.1]);
+            (plan.sponsors, plan.weather, plan.clock_rates) =
+                (sponsors, Weather::fair(1..=5), vec![0.9, 1.1]);
         };
         tell(adjust, async |client| {
             let (world, (owner, other)) = (&client.fleet.world, create(client).await);
@@ -203,11 +203,8 @@ fn writers_at_the_backlog_limit_are_refused_at_once_before_and_after_a_takeover(
 
 #[test]
 #[should_panic(expected = "known bug small_promises_given_up")]
-fn without_a_lease_an_evicted_owner_too_refuses_writes_at_the_backlog_limit_with_a_429() {
-    write_at_the_backlog_limit_through_a_takeover(
-        |plan| (plan.lease, plan.sponsors) = (ms(0), 0),
-        false,
-    );
+fn without_sponsors_an_evicted_owner_too_refuses_writes_at_the_backlog_limit_with_a_429() {
+    write_at_the_backlog_limit_through_a_takeover(|plan| plan.sponsors = 0, false);
 }
 
 fn write_at_the_backlog_limit_through_a_takeover(setting: fn(&mut Plan), allows_a_503: bool) {
@@ -227,8 +224,8 @@ fn write_at_the_backlog_limit_through_a_takeover(setting: fn(&mut Plan), allows_
         let evicted = latest_me();
         client.fleet.world.evict(owner);
         for _ in 0..30 {
-            // Without a lease, an eviction may be the only sign that a node has held a write for too long.
-            let may_have_frozen = client.fleet.plan.lease.is_zero() && latest_me() == evicted;
+            // An eviction may be the only sign that a node has held a write for too long.
+            let may_have_frozen = latest_me() == evicted;
             let mut attempts = join_all((0..3).map(write)).await;
             if may_have_frozen && attempts[owner] == Attempt::Refused(503) {
                 assert!(allows_a_503, "known bug small_promises_given_up: {attempts:?}");

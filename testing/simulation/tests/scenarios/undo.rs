@@ -419,7 +419,7 @@ fn a_deleted_namespace_that_keeps_no_past_is_purged_before_it_is_said_to_be_gone
 #[test]
 fn the_first_states_are_kept_though_their_owner_dies_before_the_head_says_that_they_exist() {
     tell(
-        |plan| (plan.lease, plan.sponsors, plan.settings.retention) = (ms(0), 3, Some(HOUR)),
+        |plan| (plan.sponsors, plan.settings.retention) = (3, Some(HOUR)),
         async |client| {
             let (fleet, world) = (&client.fleet, &client.fleet.world);
             let held = Vec::from_iter(fleet.addresses().map(|it| world.hold_creations(it)));

@@ -72,7 +72,7 @@ async fn unfinished_requests_are_charged_for_their_heads_and_their_bodies() {
 
 #[tokio::test]
 async fn small_queries_are_charged_while_they_wait() {
-    let site = Site::start(&["--lease=0"]).await;
+    let site = Site::start(&["--sponsors=0"]).await;
     site.load(NAME, &json!({"upsert_rows": [{"id": 1, "kind": "a"}]})).await;
     let charged_bytes = || site.gauge(r#"freshet_reserved_memory_bytes{pool="requests"}"#);
     // Each waits for a read of the bucket, with its 8,000 values parsed.

@@ -11,15 +11,19 @@ fn is_answered(attempt: &Attempt<Answer>) -> bool {
     matches!(attempt, Attempt::Answered(_))
 }
 
-/// Tells `story` of an owner that has just been evicted, cannot learn of that, and still has a lease.
-/// It is also given another node.
+/// Tells `story` of an owner that has just been evicted, and cannot learn of that.
+/// It is also given another node, which seals the log at once, but waits five seconds for an older build's lease.
 fn tell_of_a_deposed_owner(story: impl AsyncFnOnce(&Client, usize, usize)) {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
-        (plan.indexers, plan.lease) = (0, ms(4_000));
+        (plan.indexers, plan.sponsors) = (0, 0);
         plan.settings.retention = Some(Duration::ZERO);
         let client = Client::new(Fleet::launch(&world, plan));
         client.fleet.settle().await;
+        crate::followers::edit_roster(&client, |roster| {
+            roster.lease = ms(4_000);
+            roster.members.iter_mut().for_each(|it| it.lease = None);
+        });
         let (owner, other) = create(&client).await;
         let _unaware = world.cut(Place::Roster, Place::Process(owner));
         let _alone = world.sever(Place::Process(owner), Place::Processes);
@@ -30,9 +34,8 @@ fn tell_of_a_deposed_owner(story: impl AsyncFnOnce(&Client, usize, usize)) {
     told.unwrap();
 }
 
-/// A successor seals the log at once, and only then waits for the lease to run out.
 #[test]
-fn a_lease_that_is_still_valid_does_not_make_up_for_a_lost_seal() {
+fn a_recent_roster_does_not_make_up_for_a_lost_seal() {
     tell_of_a_deposed_owner(async |client, owner, other| {
         let world = &client.fleet.world;
         let (seal, removal) = (slot(NAME, 1, 1), remove(2));
@@ -435,7 +438,7 @@ fn a_deposed_owner_acknowledges_no_deletion_although_its_head_is_put_back() {
     });
 }
 
-/// The first attempt waits for a read of the roster. The second finds the change made, and has a lease.
+/// The first attempt waits for a read of the roster. The second finds the change made.
 #[test]
 fn a_deposed_owner_acknowledges_no_resend_although_its_head_is_put_back() {
     for (change, key) in [

@@ -9,10 +9,10 @@ const FLOOR: &str = "floors/tenant";
 
 /// Tells a story of an owner, and a follower that hears nothing from it. Nothing is indexed.
 fn tell_of_deaf_follower(story: impl AsyncFn(&Client, usize, usize)) {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         let told = world::run(0, async |world| {
             let mut plan = Plan::default();
-            (plan.indexers, plan.lease) = (0, lease);
+            (plan.indexers, plan.sponsors) = (0, sponsors);
             let client = Client::new(Fleet::launch(&world, plan));
             client.fleet.settle().await;
             let (owner, follower) = create_with_follower(&client).await;
@@ -233,10 +233,10 @@ fn a_deaf_follower_answers_from_no_entry_for_which_its_node_has_no_memory() {
 
 #[test]
 fn a_gap_that_a_paused_owner_left_costs_a_probe_no_round_trip() {
-    // Without a lease the owner gets 300 ms first.
-    for (lease, limit) in [(ms(1_000), ms(260)), (ms(0), ms(720))] {
+    // Without sponsors the owner gets 300 ms first.
+    for (sponsors, limit) in [(3, ms(460)), (0, ms(720))] {
         tell(
-            |plan| (plan.lease, plan.settings.grace, plan.indexers) = (lease, ms(30_000), 0),
+            |plan| (plan.sponsors, plan.settings.grace, plan.indexers) = (sponsors, ms(30_000), 0),
             async |client| {
                 let (world, (owner, follower)) =
                     (&client.fleet.world, create_with_follower(client).await);

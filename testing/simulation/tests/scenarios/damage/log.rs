@@ -238,10 +238,10 @@ fn a_follower_answers_nothing_from_another_clusters_entry() {
 
 /// An owner is replaced without hearing of it, and the bucket loses its successor's seal. Says whether
 /// it then acknowledges a write: one that was on its way, or with `stops_clock` a new one.
-fn writes_through_a_lost_seal(lease: Duration, stops_clock: bool) -> bool {
+fn writes_through_a_lost_seal(sponsors: usize, stops_clock: bool) -> bool {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
-        (plan.indexers, plan.lease) = (0, lease);
+        (plan.indexers, plan.sponsors) = (0, sponsors);
         let client = Client::new(Fleet::launch(&world, plan));
         client.fleet.settle().await;
         let (owner, other) = create(&client).await;
@@ -274,14 +274,19 @@ fn writes_through_a_lost_seal(lease: Duration, stops_clock: bool) -> bool {
 
 #[test]
 fn a_deposed_owner_acknowledges_nothing_although_the_seal_is_lost() {
-    for lease in [ms(0), ms(1_000)] {
-        assert!(!writes_through_a_lost_seal(lease, false), "its successor never reads that entry");
+    for sponsors in [0, 3] {
+        assert!(
+            !writes_through_a_lost_seal(sponsors, false),
+            "its successor never reads that entry"
+        );
     }
 }
 
 #[test]
 fn a_frozen_and_deposed_owner_acknowledges_nothing_after_a_lost_seal() {
-    assert!(!writes_through_a_lost_seal(ms(0), true));
+    for sponsors in [0, 3] {
+        assert!(!writes_through_a_lost_seal(sponsors, true));
+    }
 }
 
 /// What is answered once the last entry is lost, whose owner died so long `after` it acknowledged that.

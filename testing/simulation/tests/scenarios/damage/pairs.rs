@@ -99,7 +99,7 @@ struct Case {
     lags: bool,
     /// Memory holds nothing, so queries read the disk or the bucket.
     is_cold: bool,
-    has_lease: bool,
+    has_sponsors: bool,
     /// One request to the bucket in ten fails.
     is_stormy: bool,
     /// The repair is a deletion, and not the putting back of the exact bytes.
@@ -122,7 +122,7 @@ impl Case {
             is_lie: round / 5 % 2 == 1,
             lags: dice.chance(0.6),
             is_cold: dice.chance(0.4),
-            has_lease: dice.chance(0.3),
+            has_sponsors: dice.chance(0.3),
             is_stormy: dice.chance(0.2),
             deletes: Dice::new(!number).chance(0.5),
         }
@@ -457,7 +457,7 @@ fn run(starts: &Starts, case: Case) -> Result<(), String> {
     let needs_checkpoint = case.damages.iter().any(|(target, _)| *target == Target::Checkpoint);
     let start = if needs_checkpoint { &starts.folded } else { &starts.sealed };
     let adjust = |plan: &mut Plan| {
-        (plan.nodes, plan.lease) = (NODES.len(), ms(if case.has_lease { 1_000 } else { 0 }));
+        (plan.nodes, plan.sponsors) = (NODES.len(), if case.has_sponsors { 3 } else { 0 });
         plan.cache_bytes = if case.is_cold { 1 } else { plan.cache_bytes };
     };
     tell_adjusted(case.number, &start.objects, adjust, async |rig| {

@@ -90,7 +90,7 @@ fn a_running_cluster_never_takes_a_name_that_lost_every_trace_for_unused() {
 /// Its old owner cannot be fenced, so nobody claims it, and a follower would stand in.
 #[test]
 fn no_follower_stands_in_for_the_owner_of_a_head_that_was_put_back() {
-    let adjust = |plan: &mut Plan| (plan.lease, plan.sponsors, plan.indexers) = (ms(0), 3, 3);
+    let adjust = |plan: &mut Plan| (plan.sponsors, plan.indexers) = (3, 3);
     let told = tell_adjusted(0, &Objects::new(), adjust, async |rig| {
         rig.write(NAME, &[1, 2, 3], &[]).await;
         rig.index(NAME).await;
