@@ -76,7 +76,7 @@ async fn a_leap_second_follows_the_second_before_it() {
 }
 
 #[tokio::test]
-async fn only_a_fine_time_is_too_close_to_tell() {
+async fn a_batch_with_fine_times_can_be_written_if_newer_again() {
     let cluster = Cluster::start(1, &[]).await;
     let [whole, close, later] =
         ["00", "00.000001", "09.000001"].map(|it| format!("2020-01-01T00:00:{it}Z"));
@@ -86,7 +86,8 @@ async fn only_a_fine_time_is_too_close_to_tell() {
         json!({"upsert_columns": rows, "schema": {"at": "datetime"}, "upsert_condition": condition})
     };
     assert_eq!(write(&cluster, "m", upsert([&whole, &whole])).await, 200);
-    assert_eq!(write(&cluster, "m", upsert([&whole, &close])).await, 400);
+    assert_eq!(write(&cluster, "m", upsert([&whole, &close])).await, 200);
+    assert_eq!(write(&cluster, "m", upsert([&whole, &later])).await, 200);
     assert_eq!(write(&cluster, "m", upsert([&whole, &later])).await, 200);
     let delete = json!({"delete_by_filter": ["at", "In", [whole, "2021-01-01T00:00:00.000001Z"]]});
     assert_eq!(write(&cluster, "m", delete).await, 200);

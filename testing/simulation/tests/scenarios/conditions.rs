@@ -13,27 +13,28 @@ async fn write(client: &Client, name: &str, body: Value) -> Result<u64, u16> {
 }
 
 #[test]
-fn a_write_is_refused_only_if_it_depends_on_what_was_cut_from_a_time() {
+fn a_time_in_a_write_is_cut_as_it_is_in_a_row() {
     let at = |fraction: &str| format!("2027-01-05T09:30:00.{fraction}Z");
     let delete = |filter: Value| json!({"delete_by_filter": filter});
     let newer = json!(["at", "Lt", {"$ref_new": "at"}]);
     let upsert = |it| json!({"upsert_rows": [{"id": 1, "at": at(it)}], "upsert_condition": newer});
     let cases = [
-        (delete(json!(["at", "Gte", at("0019")])), Err(400)),
-        (delete(json!(["at", "Lt", at("0015")])), Err(400)),
-        (delete(json!(["Not", ["at", "Lt", at("0019")]])), Err(400)),
-        (delete(json!(["at", "NotIn", [at("0019"), at("5")]])), Err(400)),
-        (delete(json!(["all", "AnyGte", at("0019")])), Err(400)),
+        (delete(json!(["at", "Gte", at("0019")])), Ok(1)),
+        (delete(json!(["at", "Lt", at("0015")])), Ok(0)),
+        (delete(json!(["Not", ["at", "Lt", at("0019")]])), Ok(1)),
+        (delete(json!(["at", "NotIn", [at("0019"), at("5")]])), Ok(0)),
+        (delete(json!(["all", "AnyGte", at("0019")])), Ok(1)),
         (
             json!({"patch_by_filter": {"filters": ["at", "Eq", at("0019")], "patch": {"n": 1}}}),
-            Err(400),
+            Ok(1),
         ),
-        (json!({"deletes": [1], "delete_condition": ["at", "Lte", at("0011")]}), Err(400)),
+        (json!({"deletes": [1], "delete_condition": ["at", "Lte", at("0011")]}), Ok(1)),
         (
             json!({"patch_rows": [{"id": 1, "at": at("0019")}], "patch_condition": ["Not", newer]}),
-            Err(400),
+            Ok(1),
         ),
-        (upsert("0019"), Err(400)),
+        (upsert("0019"), Ok(0)),
+        (upsert("0015"), Ok(0)),
         (upsert("0021"), Ok(1)),
         (upsert("0009"), Ok(0)),
         (delete(json!(["at", "Lt", at("0021")])), Ok(1)),
