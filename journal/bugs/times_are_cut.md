@@ -1,8 +1,8 @@
 # Times were cut in filters, so a delete took a row outside its bound
 
-- **Status:** fixed
+- **Status:** refuted
 - **Harm:** wrong answer
-- **Test:** `a_write_is_refused_only_if_it_depends_on_what_was_cut_from_a_time` in `testing/simulation/tests/scenarios/conditions.rs`
+- **Test:** `a_time_in_a_write_is_cut_as_it_is_in_a_row` in `testing/simulation/tests/scenarios/conditions.rs`
 
 ## How it showed
 
@@ -30,3 +30,11 @@ And it made `delete_by_filter` with `Lt` of a row's own time remove that row, as
 A write by filter with a finer time searches once more. A conditional write that is replayed with its own finer version gets a 400, where it was skipped.
 
 A time of whole milliseconds is also refused on a tie if another time in its list or its column is finer. An independent tester of the fixes reported that as `whole_time_is_refused_beside_fine_one`. It was left so.
+
+## Why that fix was deleted
+
+Python's clock gives microseconds. So the usual "upsert if newer", run twice, got a 400 for its whole batch, new rows included: every replayed row ties with itself.
+The refusal guarded against two versions of one row in one millisecond, which is rare, by refusing a replay, which is ordinary.
+
+A `datetime` is a count of milliseconds, and an operand is a value of that type. So a write now cuts its operands as a query does, and two times in one millisecond are equal.
+A version that is 0.9 ms newer is skipped, as an equal one is, and the manual says so. Whoever needs finer versions can keep them in an `int`. That deleted 60 lines.

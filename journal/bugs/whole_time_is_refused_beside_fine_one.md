@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** broken promise
 - **Found by:** an independent tester of access
-- **Test:** `only_a_fine_time_is_too_close_to_tell` in `crates/freshet/tests/cluster/value_edges.rs`
+- **Test:** `a_batch_with_fine_times_can_be_written_if_newer_again` in `crates/freshet/tests/cluster/value_edges.rs`
 
 ## How it showed
 
@@ -15,4 +15,4 @@ A whole column or list counted as finer if any of its times was.
 
 ## Fix
 
-Each row and each element is judged by itself.
+Each row and each element is judged by itself. Later [the refusal went altogether](times_are_cut.md).

@@ -48,7 +48,7 @@ pub struct Batch {
 pub struct Selection {
     /// Which.
     pub filter: Filter,
-    /// Those whose times or initials are [too close to tell](too_close_to_tell). If one exists, the write is refused.
+    /// Those whose initials are [too close to tell](too_close_to_tell). If one exists, the write is refused.
     pub undecidable: Option<Filter>,
     /// At most how many.
     pub row_limit: usize,
@@ -189,22 +189,19 @@ pub enum Condition {
         /// In the incoming row, with the same type of element as `field`.
         source: Field,
     },
-    /// A whole condition, for which a row's time can be [too close to tell](too_close_to_tell).
+    /// A whole condition, for which a row's initials can be [too close to tell](too_close_to_tell).
     Uncertain {
-        /// Holds whatever was cut from the stored time.
+        /// Holds however they are read.
         surely: Box<Condition>,
-        /// Holds for some of what may have been cut.
+        /// Holds for some reading of them.
         possibly: Box<Condition>,
     },
 }
 
-/// Why a write is refused whose effect depends on what was cut from a stored time, or on how spaced
-/// letters are read.
+/// Why a write is refused whose effect depends on how spaced letters are read.
 pub fn too_close_to_tell() -> Error {
-    let problem = "this write compares a time that is finer than a millisecond with a stored one \
-                   in the same millisecond, and times are stored without such digits: cut it to \
-                   milliseconds. Or its token filter matches a row only by letters that may not be \
-                   one name, as in `sold to B. C sued`: leave that row out, or write it by id";
+    let problem = "this write's token filter matches a row only by letters that may not be one \
+                   name, as in `sold to B. C sued`: leave that row out, or write it by id";
     Error::Invalid(problem.into())
 }
 

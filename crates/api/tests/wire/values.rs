@@ -61,6 +61,8 @@ fn a_value_that_does_not_fit_its_type_is_refused() {
         400 | `a` has type datetime | datetime "2023-02-29"
         400 | `a` has type datetime | datetime 1700000000000
         400 | `a` has type datetime | datetime "9999-12-31T23:59:59-01:00"
+        400 | `a` has type datetime | datetime "2024-03-02T10:30:00+24:00"
+        400 | `a` has type datetime | datetime "2024-03-02T10:30:00-25:59"
         400 | `a` has type []int | []int 1
         400 | `a` has type []int | []int [1, null]
         400 | `a` has type []string | []string ["a", 1]

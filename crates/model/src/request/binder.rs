@@ -21,7 +21,7 @@ pub(super) struct Binder<'a> {
     pub fragment: Cell<Option<AttributeId>>,
     patterns: Cell<usize>,
     is_negated: Cell<bool>,
-    /// Whether a row whose time is too close to tell is taken to match the whole expression.
+    /// Whether a row whose initials are too close to tell is taken to match the whole expression.
     ties_match: Cell<bool>,
     has_ties: Cell<bool>,
 }
@@ -56,7 +56,7 @@ impl<'a> Binder<'a> {
         bound
     }
 
-    /// What surely matches, and also what possibly does, if a row's time or initials can be too close to tell.
+    /// What surely matches, and also what possibly does, if a row's initials can be too close to tell.
     pub fn surely_and_possibly<T>(
         &self,
         bind: impl Fn() -> Result<T, Error>,

@@ -3,10 +3,10 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
+use super::Literal;
 use super::binder::{Binder, Purpose, filterable_field, find_field, in_key};
 use super::pattern::PatternRequest;
 use super::text::{TextField, TokenRequest};
-use super::{Literal, Table};
 use crate::operator::Expects;
 use crate::{
     Condition, Document, Error, Field, Filter, Id, Operator, Scalar, ScalarType, Schema, Value,
@@ -66,13 +66,7 @@ impl Expression {
                 return Err(in_key(name, problem));
             }
             Self::Compare(name, operator, Operand::Literal(literal)) => {
-                let comparison = Comparison::new(binder.schema, name, *operator)?;
-                let filter = comparison.with_literal(literal)?;
-                match comparison.ties_with(literal).filter(|_| binder.purpose == Purpose::Write) {
-                    None => filter,
-                    Some(ties) if binder.lets_ties_pass() => Filter::Or(vec![filter, ties]),
-                    Some(ties) => Filter::And(vec![filter, Filter::Not(Box::new(ties))]),
-                }
+                Comparison::new(binder.schema, name, *operator)?.with_literal(literal)?
             }
             Self::Tokens(name, request) => {
                 TextField::find(binder, name, "filter")?.bind_filter(request)?
@@ -84,28 +78,23 @@ impl Expression {
         })
     }
 
-    /// Binds it as the condition of the `incoming` rows.
-    pub(super) fn bind_condition(
-        &self,
-        binder: &Binder,
-        incoming: Option<&Table>,
-    ) -> Result<Condition, Error> {
+    /// Binds it as the condition of a write's rows.
+    pub(super) fn bind_condition(&self, binder: &Binder) -> Result<Condition, Error> {
         let schema = binder.schema;
         let all = |parts: &[Self]| -> Result<_, Error> {
-            parts.iter().map(|part| part.bind_condition(binder, incoming)).collect()
+            parts.iter().map(|part| part.bind_condition(binder)).collect()
         };
         Ok(match self {
             Self::And(parts) => Condition::And(all(parts)?),
             Self::Or(parts) => Condition::Or(all(parts)?),
             Self::Not(part) => {
-                Condition::Not(Box::new(binder.negated(|| part.bind_condition(binder, incoming))?))
+                Condition::Not(Box::new(binder.negated(|| part.bind_condition(binder))?))
             }
             Self::Compare(_, _, Operand::Literal(_)) | Self::Tokens(..) | Self::Pattern(..) => {
                 Condition::Stored(self.bind(binder)?)
             }
             Self::Compare(name, operator, Operand::New(source)) => {
-                Comparison::new(schema, name, *operator)?
-                    .with_reference(binder, source, incoming)?
+                Comparison::new(schema, name, *operator)?.with_reference(schema, source)?
             }
         })
     }
@@ -178,20 +167,6 @@ impl<'a> Comparison<'a> {
         Ok(self.operator.filter(self.field, operand))
     }
 
-    /// The rows in the same millisecond as a time of `literal` that is finer than that. What was cut
-    /// from theirs is unknown, so they may be before it, at it or after it.
-    fn ties_with(&self, literal: &Literal) -> Option<Filter> {
-        let element = ScalarType::Datetime;
-        if self.field_type.element != element || !literal.has_fine_time() {
-            return None;
-        }
-        let all =
-            if let Literal::List(all) = literal { all } else { std::slice::from_ref(literal) };
-        let fine = all.iter().filter(|time| time.has_fine_time());
-        let times: Option<_> = fine.map(|time| time.to_scalar(element)).collect();
-        Some(Operator::In.filter(self.field, times?))
-    }
-
     fn with_whole_array(&self, elements: Vec<Scalar>) -> Filter {
         // The column finds the rows that have the first element, and only those are read.
         let narrowing = elements.first().map(|first| Filter::In(self.field, vec![first.clone()]));
@@ -200,13 +175,7 @@ impl<'a> Comparison<'a> {
         if self.operator == Operator::Eq { filter } else { Filter::Not(Box::new(filter)) }
     }
 
-    fn with_reference(
-        &self,
-        binder: &Binder,
-        name: &str,
-        incoming: Option<&Table>,
-    ) -> Result<Condition, Error> {
-        let schema = binder.schema;
+    fn with_reference(&self, schema: &Schema, name: &str) -> Result<Condition, Error> {
         let (source, source_type) = find_field(schema, name).map_err(|it| in_key(name, it))?;
         let shape_fits = match self.expects() {
             Expects::ArrayOrNull => false,
@@ -218,21 +187,7 @@ impl<'a> Comparison<'a> {
         if !shape_fits || source_type.element != self.field_type.element && !has_no_element {
             return Err(self.mismatch(format!("`{name}`, which is {source_type}")));
         }
-        let timed = incoming.filter(|_| source_type.element == ScalarType::Datetime);
-        let cut = timed.map_or(Vec::new(), |table| table.ids_with_fine_time(name, schema.id));
-        let is_cut = !cut.is_empty();
-        let [condition, ties] = [self.operator, Operator::In].map(|operator| Condition::Incoming {
-            field: self.field,
-            operator,
-            source,
-        });
-        let ties =
-            Condition::And(vec![Condition::Stored(Operator::In.filter(Field::Id, cut)), ties]);
-        Ok(match is_cut {
-            false => condition,
-            true if binder.lets_ties_pass() => Condition::Or(vec![condition, ties]),
-            true => Condition::And(vec![condition, Condition::Not(Box::new(ties))]),
-        })
+        Ok(Condition::Incoming { field: self.field, operator: self.operator, source })
     }
 
     fn expects(&self) -> Expects {

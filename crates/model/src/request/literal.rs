@@ -22,6 +22,9 @@ const CONVERSION_NANOS: u64 = 50;
 /// The years 0000 to 9999 in UTC, which are those that the reply's format can hold.
 pub const DATETIME_RANGE_MS: std::ops::Range<i64> = -62_167_219_200_000..253_402_300_800_000;
 
+/// An offset from UTC is less than this, though the library reads some that are not.
+const DAY_MS: i32 = 86_400_000;
+
 /// A JSON value. Only an edit is an object.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Literal {
@@ -78,16 +81,6 @@ impl Literal {
             Self::Numbers(text) => Some(super::vector::count_numbers(text)),
             Self::List(elements) => Some(elements.len()),
             _ => None,
-        }
-    }
-
-    /// Whether this, or an element of it, would be cut as a `datetime`.
-    pub(super) fn has_fine_time(&self) -> bool {
-        match self {
-            Self::String(text) => is_fine_time(text),
-            Self::List(elements) => elements.iter().any(Self::has_fine_time),
-            Self::Edit(arrays) => arrays.iter().any(Self::has_fine_time),
-            _ => false,
         }
     }
 
@@ -236,32 +229,22 @@ fn parse_uuid(text: &str) -> Option<[u8; 16]> {
     plain.then(|| uuid::Uuid::try_parse(text).ok())?.map(uuid::Uuid::into_bytes)
 }
 
-/// Whole milliseconds since 1970.
+/// Whole milliseconds since 1970. It goes through civil time, since the library's instants end a day
+/// before `9999-12-31`, which clients use for "never".
 pub fn parse_datetime(text: &str) -> Option<i64> {
-    cut_datetime(text).map(|(milliseconds, _)| milliseconds)
-}
-
-/// Whether `text` is a time between two milliseconds, which a `datetime` cannot hold.
-fn is_fine_time(text: &str) -> bool {
-    cut_datetime(text).is_some_and(|(_, is_cut)| is_cut)
-}
-
-/// Milliseconds since 1970, and whether that leaves out a rest. It goes through civil time, since the
-/// library's instants end a day before `9999-12-31`, which clients use for "never".
-fn cut_datetime(text: &str) -> Option<(i64, bool)> {
     let pieces = Pieces::parse(text).ok()?;
-    if pieces.time_zone_annotation().is_some() {
+    let offset_ms = pieces.to_numeric_offset().map_or(0, |offset| offset.seconds()) * 1000;
+    if pieces.time_zone_annotation().is_some() || offset_ms.abs() >= DAY_MS {
         return None;
     }
     let local = pieces.date().to_datetime(pieces.time().unwrap_or_default());
-    let offset_ms = pieces.to_numeric_offset().map_or(0, |offset| offset.seconds()) * 1000;
     let mut local_ns = local.duration_since(UNIX_EPOCH).as_nanos();
     if local.second() == 59 && is_leap_second(text) {
         // The library reads it as the second before, but it follows all of that.
         local_ns += i128::from(999_999_999 - local.subsec_nanosecond());
     }
     let milliseconds = i64::try_from(local_ns.div_euclid(1_000_000)).ok()? - i64::from(offset_ms);
-    DATETIME_RANGE_MS.contains(&milliseconds).then_some((milliseconds, local_ns % 1_000_000 != 0))
+    DATETIME_RANGE_MS.contains(&milliseconds).then_some(milliseconds)
 }
 
 /// Whether the seconds are 60, in a valid time that has seconds.

@@ -160,14 +160,6 @@ impl Table {
         self.by_name.get(name).map(|index| &self.columns[index.0])
     }
 
-    /// The ids of the rows whose value for `name` would be cut as a `datetime`.
-    pub(super) fn ids_with_fine_time(&self, name: &str, id_type: ScalarType) -> Vec<Scalar> {
-        let cells = self.find(name).into_iter().flat_map(|column| &column.cells);
-        let ids =
-            cells.filter(|(_, it)| it.has_fine_time()).filter_map(|(row, _)| self.ids.get(*row));
-        ids.filter_map(|id| id_literal(id).to_scalar(id_type)).collect()
-    }
-
     /// The ids as the namespace types them.
     pub(super) fn typed_ids(&self, id_type: ScalarType) -> Result<Vec<Id>, Error> {
         let typed = |id: &Id| {

@@ -282,17 +282,17 @@ impl Operations {
             let patch = bind_patches(table, 1, schema)?.pop().unwrap_or_default();
             batch.patch_by_filter = Some((selection, patch));
         }
-        let condition = |expression: &Option<Expression>, rows: &Option<Table>| {
+        let condition = |expression: &Option<Expression>| {
             let Some(expression) = expression else { return Ok::<_, Error>(None) };
-            let bind = || expression.bind_condition(binder, rows.as_ref()).map(Box::new);
+            let bind = || expression.bind_condition(binder).map(Box::new);
             Ok(Some(match binder.surely_and_possibly(bind)? {
                 (surely, None) => *surely,
                 (surely, Some(possibly)) => Condition::Uncertain { surely, possibly },
             }))
         };
-        batch.upsert_condition = condition(&self.upsert_condition, &self.upserts)?;
-        batch.patch_condition = condition(&self.patch_condition, &self.patches)?;
-        batch.delete_condition = condition(&self.delete_condition, &self.deletes)?;
+        batch.upsert_condition = condition(&self.upsert_condition)?;
+        batch.patch_condition = condition(&self.patch_condition)?;
+        batch.delete_condition = condition(&self.delete_condition)?;
         Ok(())
     }
 }
