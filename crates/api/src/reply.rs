@@ -146,6 +146,9 @@ impl<'a> QueryReply<'a> {
         } else if let Some(answer) = self.answers().first() {
             out.answer(answer, &outcome.schema, options);
         }
+        if !outcome.lacking.is_empty() {
+            out.text(r#","lacking":"#).json(&outcome.lacking);
+        }
         let (size, ratio) = (outcome.size, outcome.cache_hit_ratio);
         out.text(r#","billing":{"billable_logical_bytes_queried":"#).json(&size.logical_bytes);
         out.text(r#","billable_logical_bytes_returned":"#).json(&returned_bytes);

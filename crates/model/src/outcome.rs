@@ -157,6 +157,8 @@ pub struct QueryOutcome {
     pub cache_hit_ratio: f64,
     /// Which state the snapshot is.
     pub stamps: Stamps,
+    /// Of several namespaces, those that lack a vector or a text by which it ranks.
+    pub lacking: Vec<Name>,
 }
 
 /// The commit stamps of the last changes that a query saw, in milliseconds since 1970.

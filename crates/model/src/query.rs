@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use crate::{AttributeId, Computation, Document, Field, Filter, Id, Score, Term, Vector, VectorId};
+use crate::{
+    AttributeId, Computation, Document, Field, Filter, Id, Schema, Score, Term, Vector, VectorId,
+};
 
 /// One query. A multi-query is several of these on one snapshot.
 #[derive(Clone, Debug, PartialEq)]
@@ -27,6 +29,24 @@ impl Query {
         };
         let ranked = if let Some(Ranking::Score(score)) = ranking { Some(score) } else { None };
         ranked.into_iter().chain(computed.iter().filter_map(|(_, it)| it.score()))
+    }
+
+    /// Whether `part`, one of the schemas that `joint` unites, has every vector and text that it ranks by.
+    pub fn can_rank(&self, joint: &Schema, part: &Schema) -> bool {
+        let Output::Rows { ranking, .. } = &self.output else { return true };
+        let has_text = |leaf: &Score| match leaf {
+            Score::Bm25(it) => {
+                part.attribute(&joint.attributes[usize::from(it.attribute.0)].name).is_some()
+            }
+            _ => true,
+        };
+        match ranking.ungrouped() {
+            Ranking::Nearest { attribute, .. } => {
+                joint.vector(*attribute).is_some_and(|it| part.vector_named(&it.name).is_some())
+            }
+            Ranking::Score(score) => score.leaves().into_iter().all(has_text),
+            _ => true,
+        }
     }
 
     /// The vector attribute that it ranks by `ANN`, if it does.

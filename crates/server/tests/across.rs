@@ -262,3 +262,35 @@ async fn a_deletion_that_names_rows_is_not_passed_to_an_owner_that_may_be_older(
     let status = network.node(COORDINATOR).handle(request).await.status();
     assert_eq!((status.as_u16(), *network.calls_held.lock()), (400, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_namespaces_that_could_not_be_ranked_are_named() {
+    let network = Network::start(features::ALL).await;
+    let vector = json!({"type": "[2]f32", "ann": true});
+    let text = json!({"type": "string", "full_text_search": true});
+    for (name, row, schema) in [
+        ("new", json!({"id": 1, "v2": [1, 0]}), json!({"v2": vector})),
+        (
+            "old",
+            json!({"id": 1, "v1": [1, 0], "text": "rent"}),
+            json!({"v1": vector, "text": text}),
+        ),
+    ] {
+        let body =
+            json!({"upsert_rows": [row], "schema": schema, "distance_metric": "cosine_distance"});
+        assert_eq!(network.post(&format!("/v2/namespaces/{name}"), &body).await.0, 200);
+    }
+    let ranked = |rank_by: Value| json!({"rank_by": rank_by, "top_k": 9});
+    let (near, words) =
+        (ranked(json!(["v2", "ANN", [1, 0]])), ranked(json!(["text", "BM25", "rent"])));
+    for (mut query, lacking) in [
+        (near.clone(), json!(["old"])),
+        (words.clone(), json!(["new"])),
+        (json!({"queries": [near, words]}), json!(["new", "old"])),
+        (ranked(json!(["id", "asc"])), Value::Null),
+    ] {
+        query["namespaces"] = json!(["old", "new"]);
+        let (status, reply) = network.post("/v2/query", &query).await;
+        assert_eq!((status, &reply["lacking"]), (200, &lacking), "{query}");
+    }
+}

@@ -93,6 +93,7 @@ fn found() -> Value {
     let performance = object(&measures.each_ref().map(|it| it.0), measures.into_iter().chain(stamps));
     let rest = [
         ("results", array(object(&[], answer.clone())), "For a multi-query, in its order."),
+        ("lacking", array(string()), "Of several namespaces, any that lack a vector or text that it ranks by."),
         ("billing", billing, "Sizes."),
         ("performance", performance, "Times and counts."),
     ];

@@ -70,6 +70,7 @@ impl Namespace {
             size,
             cache_hit_ratio: 1.0,
             stamps: freshet_model::Stamps::One(1500),
+            lacking: Vec::new(),
         }
     }
 

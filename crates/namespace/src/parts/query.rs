@@ -55,7 +55,14 @@ async fn answer_divided(
     }
     let (schema, size) = (snapshot.schema().clone(), snapshot.size());
     let cache_hit_ratio = if was_cold { 0.0 } else { ratio };
-    Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, stamps: Stamps::One(updated_at) })
+    Ok(QueryOutcome {
+        schema,
+        answers,
+        size,
+        cache_hit_ratio,
+        stamps: Stamps::One(updated_at),
+        lacking: Vec::new(),
+    })
 }
 
 /// Counts the keywords if there are any, searches, and reads the winners.

@@ -91,6 +91,7 @@ impl Replica {
             size: snapshot.size(),
             cache_hit_ratio,
             stamps: Stamps::One(updated_at),
+            lacking: Vec::new(),
         })
     }
 

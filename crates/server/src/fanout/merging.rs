@@ -237,7 +237,10 @@ impl Merging {
         let stamps =
             self.parts.iter().map(|(number, it)| (self.names[*number].clone(), it.updated_at));
         let stamps = Stamps::Each(stamps.collect());
-        Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, stamps })
+        let lacks = |part: &Part| queries.iter().any(|it| !it.can_rank(&schema, &part.schema));
+        let lacking = self.parts.iter().filter(|(_, part)| lacks(part));
+        let lacking = lacking.map(|(number, _)| self.names[*number].clone()).collect();
+        Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, stamps, lacking })
     }
 }
 
@@ -265,6 +268,7 @@ pub(super) fn outcome_of_nothing(request: &QueryRequest) -> QueryOutcome {
         size: Size::default(),
         cache_hit_ratio: 1.0,
         stamps: Stamps::Each(Vec::new()),
+        lacking: Vec::new(),
     }
 }
 
