@@ -51,6 +51,14 @@ impl Machine for CountingMachine {
             return std::thread::scope(|scope| drop(scope.spawn(work)));
         }
         self.meter.add("thread_changes", usize::from(lane != Lane::Brief));
+        if lane == Lane::Query {
+            // An audit of recall begins there. If it took no time, one would fit into each roll call.
+            let pause = self.machine.sleep(Duration::from_millis(1));
+            return self.machine.spawn(Box::pin(async move {
+                pause.await;
+                work();
+            }));
+        }
         work();
     }
 }
