@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `an_answer_is_the_same_whether_or_not_its_sieve_is_in_memory` and `an_answer_is_the_same_whichever_blocks_are_in_memory_however_the_sieve_errs` in `crates/vector/src/tests/paging.rs`
+- **Test:** `a_page_is_the_same_whichever_blocks_are_in_memory` in `crates/vector/src/tests/paging.rs`
 
 ## How it showed
 

@@ -19,7 +19,7 @@ And audits raised the effort of one replica at a time, so two pages could be sea
 
 ## Fix
 
-Each row has a [standing](../../crates/vector/src/standing.rs): its distance, or the least radius at which its code lets it be measured, if that is greater. A search returns the rows of least standing, and a page
+Each row has a *standing* ([since deleted](../exact-pages.md)): its distance, or the least radius at which its code lets it be measured, if that is greater. A search returns the rows of least standing, and a page
 is cut from that order and then sorted by distance. The standing depends on the row, the query and the effort, and not on the depth or on what else was measured. So pages of any sizes make up one search.
 
 Signs and corrections are no longer written or read. A search of up to 64 rows is always exact. Under `limit.per`, every page makes the same searches.

@@ -25,4 +25,4 @@ It had been tried only to send standings always. 6 queries of 3,000 still repeat
 
 A hit costs eight more bytes. On a spread namespace, a segment with up to 64 matches is measured in full, which can cost a cold query one more round.
 
-Pages under `limit.per` still depend on the division: see [offset_pages_shift](offset_pages_shift.md).
+Standings have since been deleted, and [pages are exact](../exact-pages.md).

@@ -6,7 +6,7 @@
 use freshet_model::request::QueryRequest;
 use freshet_model::text::{Phrase, ScoredTerms, TokenRule, TokenTest};
 use freshet_model::{
-    Error, Field, Filter, Metadata, Output, Query, Ranking, Schema, Score, ValueTest,
+    Effort, Error, Field, Filter, Metadata, Output, Query, Ranking, Schema, Score, ValueTest,
 };
 use serde_json::json;
 
@@ -65,9 +65,13 @@ impl Plan<'_> {
 
     fn ranking(&mut self, depth: usize, ranking: &Ranking) {
         match ranking {
-            Ranking::Nearest { attribute, exact, .. } => {
+            Ranking::Nearest { attribute, effort, .. } => {
                 let name = self.schema.vector(*attribute).map_or("", |vector| &vector.name);
-                let how = if *exact { "reading every match" } else { "from the nearest clusters" };
+                let how = match effort {
+                    Effort::Target(_) => "from the nearest clusters",
+                    Effort::Page => "missing no row, since it is a page",
+                    Effort::Exact => "reading every match",
+                };
                 self.line(depth, format!("by distance of {name}, {how}"));
             }
             Ranking::Field { field, descending } => self.sort_key(depth, *field, *descending),

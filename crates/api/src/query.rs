@@ -10,7 +10,7 @@ use freshet_model::request::{
     Subquery, unsupported,
 };
 use freshet_model::{Error, Measure, Metric, refuse};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use crate::aggregate::{AggregateBody, parse_aggregates};
@@ -50,8 +50,11 @@ struct QueryBody<'a> {
     order_by: Option<&'a RawValue>,
     top_k: Option<u64>,
     limit: Option<&'a RawValue>,
-    offset: Option<u64>,
-    after: Option<&'a RawValue>,
+    /// Even as null, either of these marks a page.
+    #[serde(default, deserialize_with = "present")]
+    offset: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "present")]
+    after: Option<Option<&'a RawValue>>,
     filters: Option<&'a RawValue>,
     include_attributes: Option<&'a RawValue>,
     exclude_attributes: Option<Names>,
@@ -65,6 +68,10 @@ struct QueryBody<'a> {
     group_by: Option<&'a RawValue>,
     compute_attributes: Option<&'a RawValue>,
     rerank_by: Option<&'a RawValue>,
+}
+
+fn present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(from).map(Some)
 }
 
 #[derive(PartialEq, Deserialize)]
@@ -159,9 +166,9 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     let Some(Elements(queries)) = query.queries.take() else {
         return Ok((QueryRequest(vec![query.into_subquery()?]).with_probes(), options));
     };
-    let mut fusing = None;
+    let (mut fusing, is_page) = (None, query.rerank_by.is_some() && query.offset.is_some());
     if let Some(raw) = query.rerank_by {
-        fusing = Some((raw, query.offset.take(), query.row_limit()?));
+        fusing = Some((raw, query.offset.take().flatten(), query.row_limit()?));
         (query.top_k, query.limit) = (None, None);
     }
     if let Some(field) = query.first_field() {
@@ -172,6 +179,7 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     }
     let parse = |raw| parse_part::<Object<QueryBody>>("queries", raw)?.0.into_subquery();
     let mut queries: Vec<Subquery> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
+    queries.iter_mut().for_each(|query| query.is_page |= is_page);
     let fusion = fusing.map(|(raw, offset, limit)| Fusion::parse(raw, &mut queries, offset, limit));
     Ok((
         QueryRequest(queries).with_probes(),
@@ -211,8 +219,8 @@ impl QueryBody<'_> {
         first_given([
             ("rank_by", self.rank_by.is_some()),
             ("order_by", self.order_by.is_some()),
-            ("offset", self.offset.is_some()),
-            ("after", self.after.is_some()),
+            ("offset", self.offset.flatten().is_some()),
+            ("after", self.after.flatten().is_some()),
             ("include_attributes", self.include_attributes.is_some()),
             ("exclude_attributes", self.exclude_attributes.is_some()),
             ("compute_attributes", self.compute_attributes.is_some()),
@@ -247,6 +255,7 @@ impl QueryBody<'_> {
         let metric = self.distance_metric.map(Metric::from);
         let recall_target = parse_recall_target(self.recall_target)?;
         let (limit, per) = self.row_limit()?;
+        let is_page = self.offset.is_some() || self.after.is_some();
         let output = match (self.aggregate_by.take(), self.first_row_field()) {
             (Some(_), Some(field)) => refuse!("`aggregate_by` cannot be used with `{field}`"),
             (Some(_), None) if per.is_some() => {
@@ -263,7 +272,15 @@ impl QueryBody<'_> {
         if recall_target.is_some() && !is_approximate {
             refuse!("`recall_target` is only for a `rank_by` with `ANN`");
         }
-        Ok(Subquery { filter, metric, recall_target, output, is_fused: false, is_probe: false })
+        Ok(Subquery {
+            filter,
+            metric,
+            recall_target,
+            is_page,
+            output,
+            is_fused: false,
+            is_probe: false,
+        })
     }
 
     fn row_limit(&self) -> Result<(Option<usize>, Option<PerGroup>), Error> {
@@ -295,7 +312,7 @@ impl QueryBody<'_> {
         let Some(limit) = limit else {
             refuse!("a query needs `top_k` or `limit`, unless it has `aggregate_by`");
         };
-        let offset = match usize::try_from(self.offset.unwrap_or(0)) {
+        let offset = match usize::try_from(self.offset.flatten().unwrap_or(0)) {
             Ok(offset) if offset <= MAX_QUERY_ROWS - limit => offset,
             _ => refuse!("`offset` plus the limit may be at most {MAX_QUERY_ROWS}"),
         };
@@ -312,12 +329,12 @@ impl QueryBody<'_> {
             (None, None) => Attributes::Only(Vec::new()),
         };
         let computed = self.compute_attributes.map(parse_computed).transpose()?.unwrap_or_default();
-        if self.after.is_some() && per.is_some() {
+        if self.after.flatten().is_some() && per.is_some() {
             refuse!(
                 "`after` cannot be used with `limit.per`, which must count the earlier rows: use `offset`"
             );
         }
-        let after = self.after.map(parse_cursor).transpose()?.map(Box::new);
+        let after = self.after.flatten().map(parse_cursor).transpose()?.map(Box::new);
         Ok(OutputRequest::Rows { rank_by, offset, limit, attributes, per, after, computed })
     }
 }

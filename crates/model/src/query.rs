@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use crate::{AttributeId, Computation, Document, Field, Filter, Id, Score, Term, Vector, VectorId};
+use crate::{
+    AttributeId, Computation, Document, Effort, Field, Filter, Id, Score, Term, Vector, VectorId,
+};
 
 /// One query. A multi-query is several of these on one snapshot.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,11 +31,11 @@ impl Query {
         ranked.into_iter().chain(computed.iter().filter_map(|(_, it)| it.score()))
     }
 
-    /// The vector attribute that it ranks by `ANN`, if it does.
+    /// The vector attribute that it ranks by, if it may miss some of the nearest rows.
     pub fn approximated(&self) -> Option<VectorId> {
         let Output::Rows { ranking, .. } = &self.output else { return None };
         match ranking.ungrouped() {
-            Ranking::Nearest { attribute, exact: false, .. } => Some(*attribute),
+            Ranking::Nearest { attribute, effort: Effort::Target(_), .. } => Some(*attribute),
             _ => None,
         }
     }
@@ -87,8 +89,8 @@ pub enum Ranking {
         attribute: VectorId,
         /// From this.
         vector: Vector,
-        /// kNN rather than ANN.
-        exact: bool,
+        /// How sure it is to find them.
+        effort: Effort,
         /// Only the rows that come after this place.
         after: Option<Box<Cursor>>,
     },
@@ -131,8 +133,8 @@ impl Ranking {
             Self::PerGroup { ranking, .. } => &mut **ranking,
             ranking => ranking,
         };
-        if let Self::Nearest { exact, .. } = ranking {
-            *exact = true;
+        if let Self::Nearest { effort, .. } = ranking {
+            *effort = Effort::Exact;
         }
         self
     }

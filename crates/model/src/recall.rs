@@ -4,8 +4,24 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, refuse};
 
-/// The least share of the truly nearest rows that `ANN` is to find, as a mean over queries.
-/// Every search is made for the highest, so a target says only when its audits raise an alert.
+/// How sure a search by distance is to find each of the truly nearest rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    /// Plain `ANN`.
+    Target(RecallTarget),
+    /// `ANN` with `after` or `offset`. Pages fit together across merges and nodes only if each is cut
+    /// from the true ranking, so the index may miss a row only about once in a billion times.
+    Page,
+    /// `kNN`, which reads every match in full.
+    Exact,
+}
+
+impl Effort {
+    /// That of a query which names no target, of a vector that has been given none.
+    pub const USUAL: Self = Self::Target(RecallTarget::DEFAULT);
+}
+
+/// The least chance with which `ANN` finds each of the truly nearest rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "u8", into = "u8")]
 pub struct RecallTarget {

@@ -33,8 +33,6 @@ struct Contents {
     size: Size,
     /// Set for one query, if its keywords are scored as in more rows than these.
     corpus: Option<Arc<Corpus>>,
-    /// Whether it has only the segments that one node happens to hold.
-    is_divided: bool,
 }
 
 impl Snapshot {
@@ -44,7 +42,7 @@ impl Snapshot {
             size.rows += u64::from(live.live_rows());
             size.logical_bytes = size.logical_bytes.saturating_add(live.logical_bytes());
         }
-        Self(Arc::new(Contents { schema, segments, tail, size, corpus: None, is_divided: false }))
+        Self(Arc::new(Contents { schema, segments, tail, size, corpus: None }))
     }
 
     /// No documents.
@@ -82,16 +80,7 @@ impl Snapshot {
     }
 
     pub(crate) fn of_segments(schema: Arc<Schema>, segments: Vec<LiveSegment>) -> Self {
-        Self::new(schema, segments, Tail::default()).into_divided()
-    }
-
-    fn into_divided(mut self) -> Self {
-        Arc::make_mut(&mut self.0).is_divided = true;
-        self
-    }
-
-    pub(crate) fn is_divided(&self) -> bool {
-        self.0.is_divided
+        Self::new(schema, segments, Tail::default())
     }
 
     /// Deals its documents out to parts, which can only be searched. There is one for each key that
@@ -107,7 +96,7 @@ impl Snapshot {
         }
         let part = |(key, segments)| (key, Self::of_segments(self.0.schema.clone(), segments));
         let rest = Self::new(self.0.schema.clone(), rest, self.0.tail.clone());
-        (rest.into_divided(), by_key.into_iter().map(part).collect())
+        (rest, by_key.into_iter().map(part).collect())
     }
 
     /// The same documents, as a part of `corpus`.

@@ -2,13 +2,12 @@
 
 use crate::codes::{NEGLIGIBLE_LENGTH, ROUNDING, RoundedQuery};
 use crate::index::{Directory, Index, RefinementLayout};
+use crate::leeway::Leeway;
 use crate::shortlist::{Cutoff, Entry};
 
-/// A row that has a [refinement](crate::refinement) is tested before it and after. With these standard
-/// deviations, the two tests together miss no more rows than one does with 2.5.
-const UNREFINED_DEVIATIONS: f32 = 2.6;
-const REFINED_DEVIATIONS: f32 = 2.9;
-
+/// A certain search takes each code's error to be at least this share of the worst. Few rows err by
+/// more, and those still have over four deviations.
+const WORST_SHARE: f32 = 0.7;
 /// Covers the part of an entry's slack that grows with its estimate, and the quick test's own rounding.
 const LEEWAY: f32 = 1.0 + 4.0 * ROUNDING;
 
@@ -24,25 +23,27 @@ pub struct Errors {
 }
 
 impl Errors {
-    /// Those of the codes of an `index`. Unless they have refinements, they are allowed so many `deviations`.
-    pub fn new(index: &Index, query: &RoundedQuery, deviations: f32) -> Self {
+    /// Those of the codes of an `index`.
+    pub fn new(index: &Index, query: &RoundedQuery, leeway: Leeway) -> Self {
         let Directory { code_error, worst_code_error, refinements, .. } = index.directory;
-        let deviations = if refinements.is_some() { UNREFINED_DEVIATIONS } else { deviations };
-        Self::of(index, query, deviations, [code_error, worst_code_error.unwrap_or(0.0)])
+        let deviations = refinements.map_or(leeway.of_code(), |_| leeway.of_refined_code()[0]);
+        Self::of(index, query, (leeway, deviations), [code_error, worst_code_error.unwrap_or(0.0)])
     }
 
     /// Those that are left after its refinements, if it has any.
-    pub fn refined(index: &Index, query: &RoundedQuery) -> Option<Self> {
+    pub fn refined(index: &Index, query: &RoundedQuery, leeway: Leeway) -> Option<Self> {
         let RefinementLayout { error, worst_error, .. } = index.directory.refinements?;
-        Some(Self::of(index, query, REFINED_DEVIATIONS, [error, worst_error]))
+        Some(Self::of(index, query, (leeway, leeway.of_refined_code()[1]), [error, worst_error]))
     }
 
     fn of(
         index: &Index,
         query: &RoundedQuery,
-        deviations: f32,
+        (leeway, deviations): (Leeway, f32),
         [typical, worst]: [f32; 2],
     ) -> Self {
+        let typical =
+            typical.max(if leeway == Leeway::Certain { WORST_SHARE * worst } else { 0.0 });
         let reach = index.directory.reach(deviations);
         Self {
             of_code: reach * typical,
@@ -53,7 +54,6 @@ impl Errors {
         }
     }
 
-    /// An entry must not depend on the cutoff, since it decides its row's [standing](crate::standing).
     pub fn entry(&self, segment: u32, row: u32, estimate: f32, scale: f32) -> Entry {
         let slack = self.least_slack + ROUNDING * estimate.max(0.0);
         let may_be_own = estimate <= slack + self.own_margin * scale;

@@ -36,7 +36,7 @@ impl ExactScan {
     pub fn run(
         &mut self,
         segments: &[(&Index, &dyn Candidates)],
-        to_scan: impl Fn(&Index, &dyn Candidates) -> bool,
+        to_scan: impl Fn(&Index) -> bool,
         best: &mut TopK,
         reader: &Reader,
     ) -> Result<(), ReadError> {
@@ -59,7 +59,7 @@ impl ExactScan {
         let mut rows = Recycled::<u32>::default();
         while let Some(&(index, candidates)) = segments.get(self.next_segment) {
             let end = index.directory.rows();
-            if self.next_row == end || !to_scan(index, candidates) || candidates.estimate() == 0 {
+            if self.next_row == end || !to_scan(index) || candidates.estimate() == 0 {
                 self.next_segment += 1;
                 self.next_row = 0;
                 continue;

@@ -318,21 +318,6 @@ impl Index {
         Some((sieve.as_ref()?, SignSpace::new(*rotation, self.directory.code_shape())?))
     }
 
-    /// Sets `centroid` to the point that the code of a `cluster` stands for.
-    pub(crate) fn decode_centroid(
-        &self,
-        cluster: u32,
-        centroid: &mut Vec<f32>,
-        reader: &Reader,
-    ) -> Result<(), ReadError> {
-        let (block, shape) =
-            (self.block(&self.centroids, cluster, reader)?, self.directory.centroid_shape());
-        centroid.clear();
-        centroid.resize(shape.dimensions(), 0.0);
-        self.centroids.view(shape, cluster, &block).add_to(cluster, centroid);
-        Ok(())
-    }
-
     /// Whether its full vectors seem to be in memory.
     pub(crate) fn has_rows_at_hand(&self, reader: &Reader) -> bool {
         self.rows.find(0, reader).is_ok_and(|row| !row.extent_bytes().is_empty())

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use freshet_format::{Damaged, ReadError, Reader};
 use freshet_governor::release;
-use freshet_model::{Metric, Vector, VectorAttribute};
+use freshet_model::{Effort, Metric, Vector, VectorAttribute};
 
 use crate::exact::ExactScan;
 use crate::frame::MAX_COORDINATE;
 use crate::home::Start;
 use crate::index::Index;
 use crate::kernels::{floats, prefetch};
+use crate::leeway::Leeway;
 use crate::mapping::Reordered;
 use crate::probe::{self, Probe, Probed};
 use crate::rerank::Rerank;
@@ -35,8 +36,6 @@ enum Stage {
 pub struct Nearest {
     best: TopK,
     exact: bool,
-    /// If set, a segment with so few candidates is scanned exactly.
-    most_scanned: Option<u32>,
     is_approximate: bool,
     stage: Stage,
     /// Those of each segment.
@@ -45,13 +44,12 @@ pub struct Nearest {
 
 impl Nearest {
     /// A search for the `count` rows nearest to `query`.
-    pub fn new(attribute: &VectorAttribute, query: Vector, count: usize, exact: bool) -> Self {
+    pub fn new(attribute: &VectorAttribute, query: Vector, count: usize, effort: Effort) -> Self {
         let clamped = attribute.metric == Metric::EuclideanSquared
             && floats::largest(&query.0) >= MAX_COORDINATE;
         Self {
-            best: TopK::new(attribute.metric, query, count.max(1)),
-            exact: exact || clamped,
-            most_scanned: None,
+            best: TopK::new(attribute.metric, query, count.max(1), Leeway::of(effort)),
+            exact: effort == Effort::Exact || clamped,
             is_approximate: false,
             words: Vec::new(),
             stage: if count == 0 {
@@ -67,27 +65,24 @@ impl Nearest {
     #[must_use]
     pub fn starting_at(mut self, start: Option<f64>) -> Self {
         self.best.start = start;
+        if start.is_some() {
+            self.best.leeway = Leeway::Certain;
+        }
         self
     }
 
     /// Leaves out the rows that would lose to those of another search, which has ended with `bound`.
-    /// Call it before the search begins. The two answers must be merged by [standing](Neighbor::standing).
+    /// Call it before the search begins.
     pub fn keep_within(&mut self, bound: Bound) {
         self.best.keep_within(bound);
     }
 
-    /// Has it return one more row for each that has a [fallback](Neighbor::fallback).
-    pub fn keep_reserves(&mut self) {
-        self.best.keeps_reserves = true;
+    /// Has it read every match in full. Call it before the search begins.
+    pub fn make_exact(&mut self) {
+        self.exact = true;
     }
 
-    /// A search of few candidates in all makes more effort. This decides that for each segment instead,
-    /// so that a row's standing does not depend on which others are searched with its own.
-    pub fn scan_segments_of_up_to(&mut self, candidates: u32) {
-        self.most_scanned = Some(candidates);
-    }
-
-    /// That bound, once it has run.
+    /// What other searches may [keep within](Self::keep_within), once it has run.
     pub fn bound(&self) -> Bound {
         self.best.bound()
     }
@@ -105,23 +100,19 @@ impl Nearest {
     }
 
     /// A search for the same query that takes over some of its segments, before either has begun.
-    ///
-    /// Together they find just what this would have alone, however their work is interleaved, provided
-    /// that each has a [large](Self::is_large) segment. A search of only small ones makes more effort.
     #[must_use]
     pub fn fork(&mut self) -> Self {
         let stage = Stage::Exact(ExactScan::default());
         Self {
             best: self.best.fork(),
             exact: self.exact,
-            most_scanned: self.most_scanned,
             is_approximate: false,
             stage,
             words: Vec::new(),
         }
     }
 
-    /// Whether a segment with these `candidates` may be all that a [fork](Self::fork) searches.
+    /// Whether a segment with these `candidates` is worth a [fork](Self::fork).
     pub fn is_large(index: &Index, candidates: &dyn Candidates) -> bool {
         index.directory.rows() > probe::SMALL_SEGMENT_ROWS
             && !index.directory.is_better_scanned()
@@ -169,8 +160,7 @@ impl Nearest {
         self.best.query.0.len() as u64 / 4 + 8
     }
 
-    /// The `count` candidates of least [standing](Neighbor::standing), and any that tie with the last in
-    /// that and in distance. They come by ascending distance.
+    /// The `count` nearest candidates, and any that tie with the last. They come by ascending distance.
     ///
     /// Call it again after [`ReadError::Missing`], but not after it has succeeded.
     /// A search that reads many full vectors calls [`Reader::unpin_all`] as it goes.
@@ -230,23 +220,16 @@ impl Nearest {
 
     /// The part of [`Self::run`] that may wait for blocks.
     pub fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
-        let Self { best, stage, exact, most_scanned, is_approximate, words } = self;
+        let Self { best, stage, exact, is_approximate, words } = self;
         parts.segments.iter().for_each(|&(index, _)| prefetch(index));
         if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
             return Err(Damaged::new("segment differs from the schema in its dimensions").into());
         }
         let cursor = best.start.map(|start| (best.query.clone(), start));
-        let is_exact = |Index { directory, .. }: &Index, rows: &dyn Candidates| {
-            let has_few = |most| {
-                rows.estimate() <= most
-                    || probe::is_small(directory.rows(), rows.estimate() as usize)
-            };
+        let is_exact = |Index { directory, .. }: &Index| {
             let would_skip_rows =
                 |(query, start): &(Vector, f64)| !directory.frame.keeps_distances(&query.0, *start);
-            *exact
-                || most_scanned.is_some_and(has_few)
-                || directory.is_better_scanned()
-                || cursor.as_ref().is_some_and(would_skip_rows)
+            *exact || directory.is_better_scanned() || cursor.as_ref().is_some_and(would_skip_rows)
         };
         loop {
             *stage = match stage {
@@ -259,7 +242,7 @@ impl Nearest {
                     words.resize_with(parts.segments.len(), Words::new);
                     let segments = (0..).zip(parts.segments);
                     let targets: Vec<_> = segments
-                        .filter(|(_, (index, rows))| !is_exact(index, *rows) && rows.estimate() > 0)
+                        .filter(|(_, (index, rows))| !is_exact(index) && rows.estimate() > 0)
                         .map(|(segment, &(index, candidates))| {
                             let candidates = match reordered.get(segment as usize) {
                                 Some(Some(positions)) => positions,
@@ -274,7 +257,7 @@ impl Nearest {
                             )
                         })
                         .collect();
-                    *is_approximate = !probe::is_exact(&targets);
+                    *is_approximate = probe::leeway_for(&targets, best) < Leeway::Ample;
                     match probe.run(&targets, best)? {
                         Probed::Shortlist { entries, measured, assumed } => {
                             words.clear();

@@ -16,8 +16,6 @@ use crate::home::Start;
 use crate::kernels::list_bits;
 use crate::ranking::least;
 use crate::recycled::Recycled;
-use crate::sieve::Gaps;
-use crate::sieve_floors::SieveFloors;
 use crate::target::Target;
 use crate::tiles::{SCORED, STRIP_WORDS};
 
@@ -109,18 +107,6 @@ impl Plan {
         let done = if kind == Kind::Strips { 0 } else { cursor.item };
         let distances = &self.distances[distances.clone()][done..];
         Some(Items { kind, target, numbers, distances })
-    }
-
-    /// What gives rows their floors, for each of the segments whose rows may be sifted.
-    pub fn sieve_floors(&self, targets: &[Target<'_>]) -> Vec<(u32, SieveFloors)> {
-        let floors = |step: &Step| {
-            let target = &targets[step.target];
-            let (sifter, gaps) =
-                (target.sifter(target.index.sieve()?.1).clone(), Gaps::new(&target.query));
-            let distances = self.distances[step.distances.clone()].to_vec();
-            Some((target.segment, SieveFloors { sifter, gaps, distances }))
-        };
-        self.steps.iter().filter(|step| step.kind == Kind::Strips).filter_map(floors).collect()
     }
 
     /// The place that is so many `items` on, which are within one step.

@@ -13,25 +13,19 @@ use std::cell::{Cell, LazyCell};
 use foldhash::HashMap;
 use freshet_format::{ReadError, Reader, Tier};
 
+use crate::leeway::Leeway;
 use crate::plan::{Cursor, Plan};
 use crate::scorer::{Scorer, Tally};
 use crate::shortlist::{Cutoff, Entry};
 use crate::target::Target;
 use crate::top_k::TopK;
 
-/// The standard deviations by which a row's estimate may exceed the answer's last distance, for the row
-/// still to be measured in full. This misses about 1 in 160 of the rows that only just belong in an
-/// answer, and far fewer of the others. With the [sieve](crate::sieve)'s misses, that is under 1 in 100.
-const DEVIATIONS: f32 = 2.5;
-
 /// Measuring a row early costs about as much as it saves on this many rows that pass through a sieve.
 const SIFTED_ROWS_PER_EARLY_ROW: usize = 500;
 
-/// A search of up to this many candidates, in segments of up to this many rows, is exact: it can
-/// afford to measure every row whose estimate is within so many deviations of the answer's.
+/// A search of up to this many candidates, in segments of up to this many rows, can afford to be exact.
 const FEW_CANDIDATES: usize = 1024;
 pub const SMALL_SEGMENT_ROWS: u32 = 4096;
-const EXACT_DEVIATIONS: f32 = 6.0;
 
 /// A window has about so many blocks of codes, which is 48 MiB. Those that are in memory count too, since
 /// the cache may lose them before they are scored.
@@ -127,10 +121,11 @@ impl Probe {
                 assumed: Cutoff::NONE,
             });
         }
+        let leeway = leeway_for(targets, best);
         let fixed = self.second_pass.as_ref().map(|pass| pass.cutoff);
         let progress = self.progress.get_or_insert_with(|| {
             let mut progress = SPARE.take().unwrap_or_default();
-            progress.tally.reset(best.count, fixed, deviations(targets));
+            progress.tally.reset(best.count, fixed, leeway);
             progress.tally.shortlist.inner_radius = best.inner_radius();
             if best.is_shared() {
                 progress.tally.shortlist.tighten(Cutoff::of_measured(best));
@@ -174,9 +169,6 @@ impl Progress {
             }
             scorer.tally.listed.reset();
             self.is_planned = scorer.round.attempt(self.plan.make(targets))?.is_some();
-            if self.is_planned && may_measure {
-                scorer.best.sieves = self.plan.sieve_floors(targets);
-            }
             scorer.tally.measures_early = may_measure
                 && self.plan.siftable / SIFTED_ROWS_PER_EARLY_ROW >= count
                 && targets.iter().all(|target| target.index.has_rows_at_hand(reader));
@@ -210,21 +202,9 @@ impl Progress {
     }
 }
 
-/// Whether the shortlist is sure to include the nearest rows.
-pub fn is_exact(targets: &[Target<'_>]) -> bool {
-    let rows = targets.iter().map(|target| target.index.directory.rows());
-    is_small(rows.max().unwrap_or(0), estimated_matches(targets))
-}
-
-/// The same, for so many `candidates` in segments of up to so many `rows`.
-pub fn is_small(rows: u32, candidates: usize) -> bool {
-    candidates <= FEW_CANDIDATES && rows <= SMALL_SEGMENT_ROWS
-}
-
-fn deviations(targets: &[Target<'_>]) -> f32 {
-    if is_exact(targets) { EXACT_DEVIATIONS } else { DEVIATIONS }
-}
-
-fn estimated_matches(targets: &[Target<'_>]) -> usize {
-    targets.iter().map(|target| target.matches).sum()
+/// What a search of these `targets` allows their codes.
+pub fn leeway_for(targets: &[Target<'_>], best: &TopK) -> Leeway {
+    let is_small = targets.iter().all(|it| it.index.directory.rows() <= SMALL_SEGMENT_ROWS)
+        && targets.iter().map(|it| it.matches).sum::<usize>() <= FEW_CANDIDATES;
+    if is_small { best.leeway.max(Leeway::Ample) } else { best.leeway }
 }

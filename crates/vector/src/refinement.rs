@@ -4,21 +4,21 @@
 //! read in full. So the rows that their codes admit are tested again with both bits, and most then fail.
 //!
 //! Like the [sieve](crate::sieve), refinements only save time: they are used if they are in memory, and
-//! never fetched. Otherwise a row's refinement is made again from its full vector, by the steps that
-//! built it. Either way the row gets the same [floors](crate::standing), and a search the same answer.
+//! never fetched. A row that lacks its refinement is measured in full.
 
 use std::borrow::Cow;
 use std::iter::repeat_n;
 
 use freshet_format::{Block, ReadError, Reader};
 
-use crate::codes::{Codes, RoundedQuery, weight_of_code};
+use crate::codes::{RoundedQuery, weight_of_code};
 use crate::errors::Errors;
 use crate::index::Index;
 use crate::kernels::Batch;
+use crate::leeway::Leeway;
 use crate::paged_array::PagedArray;
 use crate::recycled::Recycled;
-use crate::shortlist::{Cutoff, Entry};
+use crate::shortlist::Entry;
 
 /// One query's use of one segment's refinements.
 pub struct Refiner<'a> {
@@ -31,18 +31,22 @@ pub struct Refiner<'a> {
 
 impl<'a> Refiner<'a> {
     /// `None` if the segment has no refinements.
-    pub fn new(index: &'a Index, query: &'a RoundedQuery, reader: &'a Reader) -> Option<Self> {
-        let (array, errors) = (index.directory.refinements()?, Errors::refined(index, query)?);
+    pub fn new(
+        index: &'a Index,
+        query: &'a RoundedQuery,
+        leeway: Leeway,
+        reader: &'a Reader,
+    ) -> Option<Self> {
+        let (array, errors) =
+            (index.directory.refinements()?, Errors::refined(index, query, leeway)?);
         Some(Self { index, array, query, errors, reader })
     }
 
     /// Refines those `entries` whose refinements are in memory. Their codes have these `scales`.
-    /// Only those that `cutoff` then admits may be kept.
     pub fn refine_at_hand(
         &self,
         entries: &mut [Entry],
         scales: impl Iterator<Item = f32>,
-        cutoff: Cutoff,
     ) -> Result<(), ReadError> {
         let Self { index, array, reader, .. } = *self;
         let shape = index.directory.code_shape();
@@ -66,28 +70,9 @@ impl<'a> Refiner<'a> {
         for (((entry, code_scale), _), (&score, &scale)) in
             found.zip(scores.iter().zip(batch.scales()))
         {
-            let refined = self.combine((entry, code_scale), (score, scale));
-            // Most are about to be dropped, and need no floors.
-            *entry = if cutoff.admits(&refined) { refined.with_floors_of(entry) } else { refined };
+            *entry = self.combine((entry, code_scale), (score, scale));
         }
         Ok(())
-    }
-
-    /// The same for one `entry`, from its full `vector`.
-    pub fn refine_anew(&self, entry: &Entry, vector: &[f32]) -> Result<Entry, ReadError> {
-        let Self { index, reader, .. } = *self;
-        let (directory, shape) = (&index.directory, index.directory.code_shape());
-        let (mut centroid, mut residual) = (Recycled::default(), Recycled::default());
-        index.decode_centroid(directory.cluster_of(entry.row) as u32, &mut centroid, reader)?;
-        let extra_distance = directory.residual(vector, &centroid, &mut residual);
-        let [mut code, mut refinement] = [(); 2].map(|()| Codes::with_capacity(shape, 1));
-        code.push_row(&residual, &centroid, extra_distance, Some(&mut refinement));
-        let (mut batch, mut score) = (Batch::new(shape), [0.0]);
-        batch.push(refinement.rows(), &[0]);
-        batch.score(self.query.weights(), &mut score);
-        Ok(self
-            .combine((entry, code.last().scale), (score[0], refinement.last().scale))
-            .with_floors_of(entry))
     }
 
     /// The entry that both bits give, from that of the code and the score of the refinement.

@@ -16,13 +16,9 @@
 use freshet_format::{ReadError, Reader, Round, Tier};
 
 use crate::Part;
-use crate::codes::RoundedQuery;
 use crate::index::Index;
 use crate::loading::{BATCH_ROWS, load_vectors};
-use crate::refinement::Refiner;
 use crate::shortlist::{Cutoff, Entry, Forecast};
-use crate::sieve_floors::SieveFloors;
-use crate::standing::Floors;
 use crate::top_k::TopK;
 
 /// The first wave has this many rows for every two of the answer, and at least this many.
@@ -252,57 +248,17 @@ fn offer<'a>(
     if count == 0 {
         return Ok(());
     }
-    let (mut records, mut query) = (load_vectors(&rows[..count], reader)?, None);
+    let mut records = load_vectors(&rows[..count], reader)?;
     for (place, (pending, (index, row))) in located.iter().zip(rows.iter().flatten()).enumerate() {
         let entry = pending.entry(entries);
         let Some(record) = records.get(place) else {
-            want_centroid(entry, index, best, reader)?;
             waiting.push(*pending);
             continue;
         };
         // The rows before it may have tightened the bound.
         if Cutoff::of_measured(best).admits(entry) {
-            let (part, vector) = (Part::Segment(entry.segment), index.floats(record, &mut widened));
-            let floors = |best: &TopK, radius| {
-                let of = |it: &SieveFloors| it.of(index, (entry.row, vector), radius, reader);
-                let sieve = best.sieve_of(entry.segment).map_or(Ok(0.0), of)?;
-                let entry = refined(entry, index, vector, (best, &mut query), reader)?;
-                Ok(Floors { sieve: sieve.into(), ..entry.floors() })
-            };
-            if Round::default().attempt(best.offer_with(floors, part, *row, vector))?.is_none() {
-                waiting.push(*pending);
-            }
+            best.offer(Part::Segment(entry.segment), *row, index.floats(record, &mut widened))?;
         }
-    }
-    Ok(())
-}
-
-/// The `entry` with its refinement applied, if that is still due. `query` keeps the last segment's.
-fn refined(
-    entry: &Entry,
-    index: &Index,
-    vector: &[f32],
-    (best, query): (&TopK, &mut Option<(u32, RoundedQuery)>),
-    reader: &Reader,
-) -> Result<Entry, ReadError> {
-    if entry.unrefined.is_none() {
-        return Ok(*entry);
-    }
-    query.take_if(|(segment, _)| *segment != entry.segment);
-    let (_, query) = query.get_or_insert_with(|| (entry.segment, best.query_in(index)));
-    Refiner::new(index, query, reader).map_or(Ok(*entry), |it| it.refine_anew(entry, vector))
-}
-
-/// Notes the centroid that the floor of an `entry` may need, in case it has left memory since it was measured.
-fn want_centroid(
-    entry: &Entry,
-    index: &Index,
-    best: &TopK,
-    reader: &Reader,
-) -> Result<(), ReadError> {
-    if entry.unrefined.is_some() || best.sieve_of(entry.segment).is_some() {
-        let cluster = index.directory.cluster_of(entry.row) as u32;
-        reader.want(index.object, index.centroids.block_of(cluster)?);
     }
     Ok(())
 }

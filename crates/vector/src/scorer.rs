@@ -6,6 +6,7 @@ use freshet_governor::spend;
 use crate::codes::ROUNDING;
 use crate::errors::Errors;
 use crate::kernels::{Batch, floats, select};
+use crate::leeway::Leeway;
 use crate::plan::{Items, Kind};
 use crate::ranking::least;
 use crate::refinement::Refiner;
@@ -32,8 +33,7 @@ const BATCH_NANOS: u64 = 20_000;
 #[derive(Default)]
 pub struct Tally {
     pub shortlist: Shortlist,
-    /// By how many deviations an estimate may exceed the answer's and still be shortlisted.
-    pub deviations: f32,
+    pub leeway: Leeway,
     /// Whether the best rows of each batch are measured at once. A radius from estimates has to allow for
     /// their errors, and lets several times as many rows through a sieve as a measured one.
     pub measures_early: bool,
@@ -51,9 +51,9 @@ pub struct Tally {
 
 impl Tally {
     /// Empties it, for an answer of `count` rows.
-    pub fn reset(&mut self, count: usize, fixed: Option<Cutoff>, deviations: f32) {
+    pub fn reset(&mut self, count: usize, fixed: Option<Cutoff>, leeway: Leeway) {
         self.shortlist.reset(count, fixed);
-        self.deviations = deviations;
+        self.leeway = leeway;
         self.measures_early = false;
         self.batch_blocks = BATCH_BLOCKS;
         self.straight_scan = StraightScan::default();
@@ -169,7 +169,7 @@ impl<'a, 't> Scorer<'a, 't> {
     /// Offers the shortlist the rows that have just been scored.
     fn offer_all(&mut self, target: &Target<'_>) -> Result<(), ReadError> {
         let (errors, rows) = (
-            Errors::new(target.index, &target.query, self.tally.deviations),
+            Errors::new(target.index, &target.query, self.tally.leeway),
             self.tally.listed.rows.len(),
         );
         if self.tally.shortlist.cutoff().radius.is_infinite() && rows / 4 > self.best.count {
@@ -193,7 +193,14 @@ impl<'a, 't> Scorer<'a, 't> {
     /// Offers it the rows at the tally's places.
     fn offer(&mut self, target: &Target<'_>, errors: &Errors) -> Result<(), ReadError> {
         let Tally {
-            shortlist, listed, places, measures_early, centroid_distances, refined, ..
+            shortlist,
+            listed,
+            places,
+            measures_early,
+            centroid_distances,
+            refined,
+            leeway,
+            ..
         } = &mut *self.tally;
         if places.is_empty() {
             return Ok(());
@@ -203,21 +210,16 @@ impl<'a, 't> Scorer<'a, 't> {
             let (place, segment) = (place as usize, target.segment);
             errors.entry(segment, listed.rows[place], listed.distances[place], scales[place])
         };
-        // By codes alone, so that it does not matter whether refinements are in memory.
         if let Some(radius) = shortlist.inner_radius {
             places.retain(|place| !entry_at(place).is_within(radius));
         }
-        if let Some(refiner) = Refiner::new(target.index, &target.query, target.reader) {
+        if let Some(refiner) = Refiner::new(target.index, &target.query, *leeway, target.reader) {
             refined.clear();
             refined.extend(places.iter().map(|place| Entry {
                 unrefined: Some(centroid_distances[*place as usize]),
                 ..entry_at(place)
             }));
-            refiner.refine_at_hand(
-                refined,
-                places.iter().map(|&place| scales[place as usize]),
-                shortlist.cutoff(),
-            )?;
+            refiner.refine_at_hand(refined, places.iter().map(|&place| scales[place as usize]))?;
             shortlist.extend(refined.drain(..));
         } else {
             shortlist.extend(places.iter().map(entry_at));

@@ -10,7 +10,6 @@ use freshet_governor::{hold, release};
 
 use crate::codes::ROUNDING;
 use crate::ranking::least;
-use crate::standing::Floors;
 use crate::top_k::TopK;
 
 /// How many times its uncertainty an estimate is raised by before it may push other rows out. The
@@ -55,35 +54,10 @@ impl Entry {
         estimate + self.slack + caution * self.uncertainty * estimate.sqrt()
     }
 
-    /// The least radii of the answer's last row, and of its first, at which it is
-    /// [admitted](Cutoff::admits).
-    pub fn floors(&self) -> Floors {
-        let estimate = f64::from(self.estimate - self.slack);
-        // The positive root of `r (r + uncertainty) = estimate`.
-        let root = |uncertainty: f32| {
-            let half = f64::from(uncertainty) / 2.0;
-            if estimate > 0.0 { estimate / ((half * half + estimate).sqrt() + half) } else { 0.0 }
-        };
-        let wide = root(MEASURED_FIRST_UNCERTAINTIES * self.uncertainty);
-        Floors { usual: root(self.uncertainty), beside_first: wide, sieve: 0.0 }
-    }
-
-    /// Raises its estimate as far as it takes to have at least the floors of an `earlier` test of its row.
-    pub fn with_floors_of(self, earlier: &Self) -> Self {
-        let Floors { usual, beside_first, .. } = earlier.floors();
-        let at = |floor: f64, uncertainty: f32| floor * (floor + f64::from(uncertainty));
-        let wide = MEASURED_FIRST_UNCERTAINTIES * self.uncertainty;
-        let least = at(usual, self.uncertainty).max(at(beside_first, wide)) as f32;
-        if least == 0.0 {
-            return self;
-        }
-        Self { estimate: self.estimate.max((least + self.slack) * (1.0 + ROUNDING)), ..self }
-    }
-
-    /// Whether it is surely nearer than `radius`.
+    /// Whether it is surely nearer than `radius`, given the uncertainty of a page.
     pub fn is_within(&self, radius: f32) -> bool {
-        let allowed = MEASURED_FIRST_UNCERTAINTIES * self.uncertainty;
-        radius > allowed && self.estimate + self.slack < radius * (radius - allowed)
+        radius > self.uncertainty
+            && self.estimate + self.slack < radius * (radius - self.uncertainty)
     }
 
     /// Whether it is very likely further than `inner_radius`, and has an estimate under `limit`.

@@ -1,8 +1,7 @@
 //! Where codes rule out few rows, a search measures the full vectors first, as an exact scan does.
 //!
 //! That is so if the query is unlike every row, or very many rows nearly tie. A row then costs three times
-//! as much by way of the shortlist. Only rows that are truly too far are dropped here. The others go on to their
-//! codes, which their [standing](crate::standing) needs, so the answer is the same either way.
+//! as much by way of the shortlist. Only rows that are truly too far are dropped here. The others go on to their codes.
 
 use freshet_format::{ReadError, Round, RowRecord, Tier};
 use freshet_governor::spend;

@@ -10,6 +10,7 @@ use crate::codes::RoundedQuery;
 use crate::index::Index;
 use crate::kernels::floats::LANES;
 use crate::kernels::{Batch, CodeRows, list_bits, prefetch, runs};
+use crate::leeway::Leeway;
 use crate::lookups::prefetch_lookups;
 use crate::recycled::Recycled;
 use crate::sieve::{Sifter, SignSpace};
@@ -27,6 +28,7 @@ pub struct Target<'a> {
     /// Roughly how many those are.
     pub matches: usize,
     pub query: RoundedQuery,
+    pub leeway: Leeway,
     words: &'a Words,
     sifter: OnceCell<Box<Sifter>>,
     /// Each block of codes is looked up at most once.
@@ -62,7 +64,18 @@ impl<'a> Target<'a> {
         prefetch_lookups(reader, index.object, index.centroids.blocks().take(most));
         prefetch_lookups(reader, index.object, index.codes.blocks().take(most));
         let (query, sifter) = (best.query_in(index), OnceCell::new());
-        Self { segment, index, candidates, matches, query, words, sifter, blocks, reader }
+        Self {
+            segment,
+            index,
+            candidates,
+            matches,
+            query,
+            leeway: best.leeway,
+            words,
+            sifter,
+            blocks,
+            reader,
+        }
     }
 
     /// Whether it has many codes, which seem not to be in memory.
@@ -94,7 +107,7 @@ impl<'a> Target<'a> {
 
     pub fn sifter(&self, space: SignSpace) -> &Sifter {
         self.sifter.get_or_init(|| {
-            Sifter::new(&self.query, self.index.directory.code_shape(), space).into()
+            Sifter::new(&self.query, self.index.directory.code_shape(), space, self.leeway).into()
         })
     }
 

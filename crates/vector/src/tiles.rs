@@ -177,7 +177,8 @@ impl<'v, 'a> Visit<'v, 'a> {
     ) -> Result<(), ReadError> {
         let directory = &self.target.index.directory;
         let Some((layout, space)) = self.target.index.sieve() else { return Ok(()) };
-        let least_matches = Schedule::of(space, directory.code_shape()).least_matches;
+        let least_matches =
+            Schedule::of(space, directory.code_shape(), self.target.leeway).least_matches;
         if !self.radius.is_finite() || !has_dense_line(lines, least_matches) {
             return Ok(());
         }

@@ -16,10 +16,9 @@ use crate::codes::RoundedQuery;
 use crate::frame::{inverse_length, normalizer};
 use crate::index::Index;
 use crate::kernels::{floats, prefetch};
+use crate::leeway::Leeway;
 use crate::recycled::Recycled;
-use crate::sieve_floors::SieveFloors;
-use crate::standing::Floors;
-use crate::{Fallback, Neighbor, Part};
+use crate::{Neighbor, Part};
 
 /// Covers the rounding of a distance to `f32`, and of a cosine vector to unit length.
 const ROUNDING: f64 = 1e-6;
@@ -28,7 +27,7 @@ const RESERVED_ROWS: usize = 128;
 /// Every row of a namespace may tie. Room for more than this many is charged to the query.
 const MOST_UNCHARGED_ROWS: usize = 1 << 12;
 
-/// The rows of least [standing](crate::standing) so far, with every row that ties with the last of them.
+/// The nearest rows so far, with every row that ties with the last of them.
 pub struct TopK {
     pub query: Vector,
     /// The query's [`normalizer`].
@@ -36,17 +35,12 @@ pub struct TopK {
     pub count: usize,
     /// Nearer rows are left out. Those at this very distance are all kept, beside the `count`.
     pub start: Option<f64>,
-    /// Those of the segments whose rows may be sifted, by number.
-    pub sieves: Vec<(u32, SieveFloors)>,
-    /// Whether the answer has one more row for each that has a [`Fallback`], to take its place.
-    pub keeps_reserves: bool,
+    pub leeway: Leeway,
     metric: Metric,
-    /// The bits of the least `count` standings, which order as the standings do. They take every row
-    /// to have its usual floor, so they can only be too high.
-    standings: BinaryHeap<u64>,
-    /// The least standing, if every row has its floor beside the first.
+    /// The bits of the least `count` distances, which order as the distances do.
+    distances: BinaryHeap<u64>,
+    /// The least of them.
     nearest: f64,
-    /// Each as if it were beside the first row, with the fallback that its usual floor gives it.
     found: Vec<Neighbor>,
     charged_bytes: u64,
     shared: Option<Arc<SharedBounds>>,
@@ -72,29 +66,23 @@ impl Bound {
     pub fn least(self, other: Self) -> Self {
         Self { limit: self.limit.min(other.limit), nearest: self.nearest.min(other.nearest) }
     }
-
-    /// The standing of a row in such an answer, if its `fallback` applies.
-    pub fn demotes(self, fallback: Fallback) -> Option<f64> {
-        (self.nearest < fallback.floor_beside_first).then_some(fallback.standing)
-    }
 }
 
 impl TopK {
     /// `count` must be at least 1.
-    pub fn new(metric: Metric, query: Vector, count: usize) -> Self {
+    pub fn new(metric: Metric, query: Vector, count: usize, leeway: Leeway) -> Self {
         assert!(count > 0, "an answer has room for a row");
         let query_scale = normalizer(metric, &query.0);
-        let standings = BinaryHeap::with_capacity(count.min(RESERVED_ROWS));
+        let distances = BinaryHeap::with_capacity(count.min(RESERVED_ROWS));
         let (found, charged_bytes) = (Vec::new(), 0);
         Self {
             query,
             query_scale,
             count,
             start: None,
-            sieves: Vec::new(),
-            keeps_reserves: false,
+            leeway,
             metric,
-            standings,
+            distances,
             nearest: f64::INFINITY,
             found,
             charged_bytes,
@@ -104,35 +92,17 @@ impl TopK {
 
     /// Measures a row's true distance, and keeps the row if that is near enough.
     pub fn offer(&mut self, part: Part, row: u32, vector: &[f32]) -> Result<(), Damaged> {
-        self.offer_with(|_, _| Ok(Floors::default()), part, row, vector)
-    }
-
-    /// As [`Self::offer`], for a row that its code has chosen. `floors` is given its radius, and is
-    /// only asked if the row is near enough. If that fails, the row may be offered again.
-    pub fn offer_with<E: From<Damaged>>(
-        &mut self,
-        floors: impl FnOnce(&Self, f32) -> Result<Floors, E>,
-        part: Part,
-        row: u32,
-        vector: &[f32],
-    ) -> Result<(), E> {
         crate::RowCounts::add(|counts| &mut counts.reranked, 1);
         let distance = self.distance(vector);
         if !distance.is_finite() {
-            return Err(Damaged::new("stored vector is not finite").into());
+            return Err(Damaged::new("stored vector is not finite"));
         }
         if distance > self.limit() || Some(distance) < self.start {
             return Ok(());
         }
-        let is_counted = Some(distance) != self.start;
-        let floors =
-            if is_counted { floors(self, self.radius_of(distance))? } else { Floors::default() };
-        let least_standing = distance.max(self.distance_at(floors.sieve));
-        let standing = least_standing.max(self.distance_at(floors.usual));
-        let floor_beside_first = self.distance_at(floors.beside_first);
-        if is_counted {
-            self.nearest = self.nearest.min(least_standing.max(floor_beside_first));
-            self.count_in(standing.to_bits());
+        if Some(distance) != self.start {
+            self.nearest = self.nearest.min(distance);
+            self.count_in(distance.to_bits());
         }
         if self.found.len() == self.found.capacity() {
             self.prune();
@@ -144,8 +114,7 @@ impl TopK {
             }
             self.found.reserve(self.found.len().max(32));
         }
-        let fallback = Some(Fallback { floor_beside_first, standing });
-        self.found.push(Neighbor { part, row, distance, standing: least_standing, fallback });
+        self.found.push(Neighbor { part, row, distance });
         Ok(())
     }
 
@@ -155,10 +124,10 @@ impl TopK {
         distance.is_finite() && distance > self.limit()
     }
 
-    fn count_in(&mut self, standing: u64) {
-        self.standings.push(standing);
-        if self.standings.len() > self.count {
-            self.standings.pop();
+    fn count_in(&mut self, distance: u64) {
+        self.distances.push(distance);
+        if self.distances.len() > self.count {
+            self.distances.pop();
         }
         if let Some(shared) = &self.shared {
             shared.limit.fetch_min(self.limit().to_bits(), Relaxed);
@@ -171,7 +140,11 @@ impl TopK {
         let unbounded = || AtomicU64::new(f64::INFINITY.to_bits());
         let new = || Arc::new(SharedBounds { limit: unbounded(), nearest: unbounded() });
         let shared = Some(self.shared.get_or_insert_with(new).clone());
-        Self { start: self.start, shared, ..Self::new(self.metric, self.query.clone(), self.count) }
+        Self {
+            start: self.start,
+            shared,
+            ..Self::new(self.metric, self.query.clone(), self.count, self.leeway)
+        }
     }
 
     /// What holds for any answer that has these rows to choose from.
@@ -195,7 +168,7 @@ impl TopK {
     pub fn absorb(&mut self, mut fork: Self) {
         fork.prune();
         self.nearest = self.nearest.min(fork.nearest);
-        fork.standings.drain().for_each(|standing| self.count_in(standing));
+        fork.distances.drain().for_each(|distance| self.count_in(distance));
         self.found.append(&mut fork.found);
         self.charged_bytes += fork.charged_bytes;
     }
@@ -227,20 +200,15 @@ impl TopK {
         query
     }
 
-    /// What gives the rows of a `segment` their floors, if they may be sifted.
-    pub fn sieve_of(&self, segment: u32) -> Option<&SieveFloors> {
-        self.sieves.iter().find(|(number, _)| *number == segment).map(|(_, floors)| floors)
-    }
-
     /// How many more rows a full answer needs.
     pub fn lacking(&self) -> usize {
-        self.count - self.standings.len()
+        self.count - self.distances.len()
     }
 
     /// No row further than this can be in the answer.
     fn limit(&self) -> f64 {
-        let own = match self.standings.peek() {
-            Some(&bits) if self.standings.len() == self.count => f64::from_bits(bits),
+        let own = match self.distances.peek() {
+            Some(&bits) if self.distances.len() == self.count => f64::from_bits(bits),
             _ => f64::INFINITY,
         };
         self.tightened(own, |shared| &shared.limit)
@@ -271,39 +239,16 @@ impl TopK {
         (radius * (1.0 + ROUNDING)) as f32
     }
 
-    fn distance_at(&self, radius: f64) -> f64 {
-        match self.metric {
-            Metric::EuclideanSquared => radius * radius,
-            Metric::Cosine => radius * radius / 2.0,
-        }
-    }
-
     fn prune(&mut self) {
         let limit = self.limit();
-        self.found.retain(|found| found.standing <= limit);
+        self.found.retain(|found| found.distance <= limit);
     }
 
     /// The answer, nearest first.
     pub fn take(&mut self) -> Vec<Neighbor> {
         self.prune();
         release(std::mem::take(&mut self.charged_bytes));
-        let bound = self.bound();
-        let settle = |found: Neighbor| {
-            let fallback = found.fallback.filter(|it| it.standing != found.standing);
-            match fallback.and_then(|it| bound.demotes(it)) {
-                Some(standing) => Neighbor { standing, fallback: None, ..found },
-                None => Neighbor { fallback, ..found },
-            }
-        };
-        let mut answer = Vec::from_iter(std::mem::take(&mut self.found).into_iter().map(settle));
-        let is_extra = |it: &&Neighbor| {
-            Some(it.distance) == self.start || self.keeps_reserves && it.fallback.is_some()
-        };
-        let count = self.count + answer.iter().filter(is_extra).count();
-        if answer.len() > count {
-            let last = answer.select_nth_unstable_by_key(count - 1, Neighbor::rank).1.rank();
-            answer.retain(|found| found.rank() <= last);
-        }
+        let mut answer = std::mem::take(&mut self.found);
         answer.sort_unstable_by_key(|found| (found.distance.to_bits(), found.part, found.row));
         answer
     }

@@ -84,7 +84,7 @@ fn type_name() -> Value {
 fn declaration() -> Value {
     let ann = object(&[], [
         ("distance_metric", named("Metric"), "The namespace's metric."),
-        ("recall_target", named("RecallTarget"), "A lower mean recall of `ANN` raises an alert; at first 0.95. It can change."),
+        ("recall_target", named("RecallTarget"), "The least chance that `ANN` finds each true neighbour; at first 0.95. It can change."),
     ]);
     let text_search = either(&[boolean(), named("TextOptions")]);
     object(&[], [
@@ -342,7 +342,11 @@ fn query_fields() -> [Property; 14] {
         ("order_by", rank_by, "The same as `rank_by`."),
         ("top_k", rows(), "How many rows. This or `limit` is required unless aggregating."),
         ("limit", limit, "The same as `top_k`."),
-        ("offset", with(unsigned(), "maximum", MAX_QUERY_ROWS - 1), "Rows to skip first."),
+        (
+            "offset",
+            with(unsigned(), "maximum", MAX_QUERY_ROWS - 1),
+            "Rows to skip first. Even 0 or null makes `ANN` give the true ranking.",
+        ),
         ("after", cursor, "With `ANN` or `kNN`: the last row of the page before."),
         ("filters", named("Filter"), "Applied before the limit."),
         ("include_attributes", either(&[boolean(), array(string())]), "True is all of them."),
@@ -351,7 +355,7 @@ fn query_fields() -> [Property; 14] {
         (
             "recall_target",
             named("RecallTarget"),
-            "With `ANN`. Every search is made for the highest.",
+            "With `ANN`, in place of the attribute's. A page ignores it.",
         ),
         ("aggregate_by", aggregates, "Labelled numbers to return in place of rows."),
         ("group_by", array(group_key), "Aggregates each combination of these values apart."),

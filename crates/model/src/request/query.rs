@@ -10,7 +10,7 @@ use super::{
     excerpt,
 };
 use crate::{
-    Cursor, Error, Field, Id, Metric, Output, Projection, Query, Ranking, RecallQuery,
+    Cursor, Effort, Error, Field, Id, Metric, Output, Projection, Query, Ranking, RecallQuery,
     RecallTarget, ScalarType, Schema, ValueType, Vector, refuse,
 };
 
@@ -27,6 +27,8 @@ pub struct Subquery {
     pub metric: Option<Metric>,
     /// For this query alone, in place of its vector attribute's.
     pub recall_target: Option<RecallTarget>,
+    /// Whether it, or its fusion, has `after` or `offset`, even null or 0.
+    pub is_page: bool,
     /// What to return.
     pub output: OutputRequest,
     /// Whether its rows go into a fusion, which keeps their order but not their scores.
@@ -148,7 +150,7 @@ impl RecallRequest {
         let own_query =
             match self.rank_by.as_ref().map(|rank_by| rank_by.bind(binder)).transpose()? {
                 None => None,
-                Some(Ranking::Nearest { attribute, vector, exact: false, .. }) => {
+                Some(Ranking::Nearest { attribute, vector, effort: Effort::Target(_), .. }) => {
                     Some((attribute, vector))
                 }
                 Some(_) => refuse!("recall can only be measured for a `rank_by` with `ANN`"),
@@ -185,6 +187,10 @@ impl Subquery {
         let output = match &self.output {
             OutputRequest::Rows { rank_by, offset, limit, attributes, per, after, computed } => {
                 let mut ranking = rank_by.bind(binder)?;
+                if let Ranking::Nearest { effort: effort @ Effort::Target(_), .. } = &mut ranking {
+                    let own = self.recall_target.map_or(*effort, Effort::Target);
+                    *effort = if self.is_page { Effort::Page } else { own };
+                }
                 if let Some(cursor) = after {
                     cursor.bind(&mut ranking, schema)?;
                 }
@@ -221,12 +227,10 @@ impl RankBy {
                     let problem = find_field(schema, name).err().unwrap_or("not a vector");
                     refuse!("cannot rank by distance on `{}`: {problem}", excerpt(name));
                 };
-                Ok(Ranking::Nearest {
-                    attribute,
-                    vector: vector.clone(),
-                    exact: *exact,
-                    after: None,
-                })
+                let target =
+                    schema.vector(attribute).map_or(RecallTarget::DEFAULT, |it| it.target());
+                let effort = if *exact { Effort::Exact } else { Effort::Target(target) };
+                Ok(Ranking::Nearest { attribute, vector: vector.clone(), effort, after: None })
             }
             Self::Score(score) => score.bind(binder).map(Ranking::Score),
             Self::Field { name, descending } => {

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use freshet_host::{Instant, Lane};
 use freshet_model::request::RecallRequest;
 use freshet_model::{
-    Error, Field, Filter, GroundTruth, Output, Projection, Query, Ranking, Recall, RecallQuery,
-    Row, Vector, VectorId,
+    Effort, Error, Field, Filter, GroundTruth, Output, Projection, Query, Ranking, Recall,
+    RecallQuery, Row, Vector, VectorId,
 };
 use freshet_search::Snapshot;
 use futures::future::OptionFuture;
@@ -62,15 +62,22 @@ pub(crate) async fn measure_recall(
     let (mut recall, mut ann_rows, mut exact_rows) = (0.0, 0, 0);
     let mut ground_truth = request.include_ground_truth.then(Vec::new);
     for (attribute, vector) in &vectors {
-        let query =
-            nearest(*attribute, vector, true, max_copies + request.top_k, copy_filter().await);
+        let query = nearest(
+            *attribute,
+            vector,
+            Effort::Exact,
+            max_copies + request.top_k,
+            copy_filter().await,
+        );
         let (exact, _) = replica.search(freshness, deadline, &mut loader, &snapshot, query).await?;
         let mut exact = exact.into_rows();
         let copies = count_copies(&distances(&exact), request.top_k);
         let others = without(copy_filter().await, exact.drain(..copies));
         exact.truncate(request.top_k);
 
-        let query = nearest(*attribute, vector, false, request.top_k, others);
+        let target = snapshot.schema().vector(*attribute).map(|it| Effort::Target(it.target()));
+        let query =
+            nearest(*attribute, vector, target.unwrap_or(Effort::USUAL), request.top_k, others);
         let (found, _) = replica.search(freshness, deadline, &mut loader, &snapshot, query).await?;
         let found = found.into_rows();
         recall += share_found(&distances(&found), &distances(&exact));
@@ -112,11 +119,11 @@ async fn sample(
 fn nearest(
     attribute: VectorId,
     vector: &Vector,
-    exact: bool,
+    effort: Effort,
     limit: usize,
     filter: Option<Filter>,
 ) -> Query {
-    let ranking = Ranking::Nearest { attribute, vector: vector.clone(), exact, after: None };
+    let ranking = Ranking::Nearest { attribute, vector: vector.clone(), effort, after: None };
     let output = Output::Rows { ranking, offset: 0, limit, projection: Projection::default() };
     Query { filter, output }
 }

@@ -42,17 +42,17 @@ use self::computed::Computing;
 use self::cursor::Resuming;
 use self::groups::Groups;
 pub use self::lookup::TestedRows;
-use self::nearest::{ByDistance, ForMerging};
+use self::nearest::ByDistance;
 use self::ordered::ByField;
 use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
 use self::scored::{ByScore, token_test_nanos};
 use self::staged::Staged;
 use self::total::Total;
-use crate::Snapshot;
 use crate::predicate::{Prepared, Test};
 use crate::scan::Window;
 use crate::segment::Access;
+use crate::{Bound, Snapshot};
 
 /// Rough warm costs, in nanoseconds, for [`Search::cost`].
 const RETURNED_ROW_NANOS: u64 = 400;
@@ -72,7 +72,8 @@ pub struct Search {
     work: Work,
     is_approximate: bool,
     has_begun: bool,
-    for_merging: Option<Box<ForMerging>>,
+    /// Where a ranking by distance has ended.
+    bound: Option<Bound>,
 }
 
 enum Work {
@@ -129,7 +130,7 @@ impl Search {
             work,
             is_approximate: false,
             has_begun: false,
-            for_merging: None,
+            bound: None,
         }
     }
 
@@ -159,7 +160,7 @@ impl Search {
                 let page = ResultPage { offset, limit, projection, ..ResultPage::default() };
                 match ranking {
                     _ if limit == 0 => Work::Nothing,
-                    Ranking::Nearest { attribute, vector, exact, after } => {
+                    Ranking::Nearest { attribute, vector, effort, after } => {
                         if let Some(present) =
                             schema.vector(attribute).and_then(|it| it.filter_for_presence())
                         {
@@ -169,7 +170,7 @@ impl Search {
                         let start = after.as_ref().map(|cursor| cursor.distance);
                         let page = ResultPage { after, ..page };
                         let search =
-                            ByDistance::new(schema, attribute, vector, page.end(), exact, start);
+                            ByDistance::new(schema, attribute, vector, page.end(), effort, start);
                         search.map_or(Work::Nothing, |search| Work::Nearest(Box::new(search), page))
                     }
                     Ranking::Field { field, descending } => {
@@ -367,11 +368,8 @@ impl Search {
             Work::Computing(work) => return Self::compute(work, scope, reader).map(Answer::Rows),
             Work::Reading(reading) => return reading.run(scope, reader).map(Answer::Rows),
             Work::Nearest(search, page) => {
-                let ranked;
-                (ranked, page.needs_sorting) = search.run(scope, reader)?;
-                self.is_approximate = search.is_approximate();
-                self.for_merging = search.for_merging.take();
-                page.limit += self.for_merging.as_ref().map_or(0, |it| it.reserves());
+                let ranked = search.run(scope, reader)?;
+                (self.is_approximate, self.bound) = (search.is_approximate(), Some(search.bound()));
                 (ranked, page)
             }
             Work::Resuming(resuming, page) => (resuming.run(page, scope, reader)?, page),

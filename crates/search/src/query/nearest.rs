@@ -4,11 +4,10 @@
 //! needs. To save that round, it also runs a trial search over guessed matches while it waits. The
 //! guess decides only what is fetched early, never the answer.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_format::{Damaged, ReadError, Reader, Tier};
-use freshet_model::{Measure, Projection, Schema, Vector, VectorId};
+use freshet_model::{Effort, Measure, Projection, Schema, Vector, VectorId};
 use smallvec::SmallVec;
 
 use super::forks::Forks;
@@ -19,9 +18,7 @@ use crate::filter::{Matches, SegmentFilter};
 use crate::segment::LiveSegment;
 use crate::tail::TailMatches;
 use crate::{Chunk, Round, Snapshot, bitmap};
-use freshet_vector::{
-    Bound, Candidates, Fallback, Index, Nearest, Neighbor, Part, Parts, TailVectors,
-};
+use freshet_vector::{Bound, Candidates, Index, Nearest, Part, Parts, TailVectors};
 
 /// For this many matches, fetching each one's full vector costs less than fetching codes would.
 const FEW_ROWS: u64 = 64;
@@ -36,32 +33,12 @@ type BySegment<T> = SmallVec<[T; 8]>;
 pub(super) struct ByDistance {
     nearest: Nearest,
     attribute: VectorId,
-    query: Vector,
-    count: usize,
     exact: bool,
-    start: Option<f64>,
     waited_for_filter: bool,
     has_counted_matches: bool,
     tail: Option<TailMatches>,
     /// Set while the search is divided.
     forks: Option<Box<Forks>>,
-    /// Set if its answer is to be merged with those of other parts.
-    pub for_merging: Option<Box<ForMerging>>,
-}
-
-/// What a finished search tells other parts.
-#[derive(Default)]
-pub(super) struct ForMerging {
-    pub bound: Option<Bound>,
-    /// Those of the rows whose standing is not their distance, or might not stay so.
-    pub standings: BTreeMap<Place, (f64, Option<Fallback>)>,
-}
-
-impl ForMerging {
-    /// How many rows could lose their places to those that follow.
-    pub fn reserves(&self) -> usize {
-        self.standings.values().filter(|(_, fallback)| fallback.is_some()).count()
-    }
 }
 
 impl ByDistance {
@@ -71,29 +48,24 @@ impl ByDistance {
         attribute: VectorId,
         query: Vector,
         count: usize,
-        exact: bool,
+        effort: Effort,
         start: Option<f64>,
     ) -> Option<Self> {
-        let nearest = Nearest::new(schema.vector(attribute)?, query.clone(), count, exact);
+        let nearest = Nearest::new(schema.vector(attribute)?, query, count, effort);
         Some(Self {
             nearest: nearest.starting_at(start),
             attribute,
-            query,
-            count,
-            exact,
-            start,
+            exact: effort == Effort::Exact,
             waited_for_filter: false,
             has_counted_matches: false,
             tail: None,
             forks: None,
-            for_merging: None,
         })
     }
 
-    /// Makes it one part of a search.
-    pub fn join(&mut self) {
-        self.nearest.keep_reserves();
-        self.for_merging = (!self.exact).then(Box::default);
+    /// As [`Nearest::bound`].
+    pub fn bound(&self) -> Bound {
+        self.nearest.bound()
     }
 
     /// As [`Nearest::keep_within`].
@@ -116,32 +88,13 @@ impl ByDistance {
         indexes.map(|index| self.nearest.equivalent_rows(index)).sum()
     }
 
-    /// The rows in order of [standing](Neighbor::standing), and whether that differs from the order
-    /// of their distances.
-    pub fn run(
-        &mut self,
-        scope: &mut Scope,
-        reader: &Reader,
-    ) -> Result<(Vec<Ranked>, bool), ReadError> {
-        let mut found = self.with_parts(scope, reader, Nearest::run)?;
-        let is_reordered = found.iter().any(|it| it.standing != it.distance);
-        if is_reordered {
-            found.sort_by_key(Neighbor::rank);
-        }
-        let place = |it: &Neighbor| Place {
-            part: place_among_all(it.part, self.attribute, &scope.snapshot),
-            row: it.row,
-        };
-        if let Some(kept) = &mut self.for_merging {
-            let moved =
-                found.iter().filter(|it| it.standing != it.distance || it.fallback.is_some());
-            let standings = moved.map(|it| (place(it), (it.standing, it.fallback))).collect();
-            **kept = ForMerging { bound: Some(self.nearest.bound()), standings };
-        }
-        let rows = found
-            .into_iter()
-            .map(|it| (it.rank(), place(&it), Some(Measure::of_distance(it.distance))));
-        Ok((rank(rows).collect(), is_reordered))
+    /// The rows in order of distance.
+    pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Ranked>, ReadError> {
+        let rows = self.with_parts(scope, reader, Nearest::run)?.into_iter().map(|it| {
+            let part = place_among_all(it.part, self.attribute, &scope.snapshot);
+            (it.distance, Place { part, row: it.row }, Some(Measure::of_distance(it.distance)))
+        });
+        Ok(rank(rows).collect())
     }
 
     /// The part of [`Self::run`] that comes before the tail.
@@ -246,20 +199,15 @@ impl ByDistance {
     }
 
     /// Makes the search exact if so few rows match that all their full vectors can be fetched, which
-    /// spares a cold one the round of codes. A warm one does the same, or it could find other rows.
+    /// spares a cold one the round of codes.
     fn skip_codes(&mut self, snapshot: &Snapshot, matches: &[Matches<'_>], reader: &Reader) {
-        if snapshot.is_divided() {
-            return self.nearest.scan_segments_of_up_to(FEW_ROWS as u32);
-        }
         let total = |count: fn(&Matches<'_>) -> u32| {
             matches.iter().map(|matches| u64::from(count(matches))).sum::<u64>()
         };
-        let Some(attribute) = snapshot.schema().vector(self.attribute) else { return };
         if total(|it| it.estimate()) > 4 * FEW_ROWS || total(|it| it.count()) > FEW_ROWS {
             return;
         }
-        self.nearest =
-            Nearest::new(attribute, self.query.clone(), self.count, true).starting_at(self.start);
+        self.nearest.make_exact();
         if self.waited_for_filter {
             let vector = Projection { vectors: vec![self.attribute], ..Projection::default() };
             for (matches, segment) in matches.iter().zip(0..) {

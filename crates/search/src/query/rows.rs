@@ -181,14 +181,6 @@ pub(super) fn rank<T: PartialEq>(
     })
 }
 
-/// Puts rows that were chosen by another order into that of their distances, with ties by id.
-pub(super) fn sort_by_distance(rows: &mut [Row]) {
-    let bits = |row: &Row| row.distance.map(|it| it.to_f64().to_bits());
-    rows.sort_by(|left, right| {
-        (bits(left), &left.document.id).cmp(&(bits(right), &right.document.id))
-    });
-}
-
 /// The part of a ranking that a query returns.
 #[derive(Default)]
 pub(super) struct ResultPage {
@@ -197,10 +189,6 @@ pub(super) struct ResultPage {
     pub offset: usize,
     pub limit: usize,
     pub projection: Projection,
-    /// Whether its rows are chosen by another order than that of their distances.
-    pub needs_sorting: bool,
-    /// Whether it is to be merged with others, and so stays in the order by which its rows were chosen.
-    pub is_partial: bool,
     /// Whether a row that has the cursor's own distance and id counts as after it.
     pub includes_cursor: bool,
 }
@@ -217,7 +205,6 @@ pub(super) struct Reading {
     /// The page's indexes in `ranked`.
     wanted: Range<usize>,
     projection: Projection,
-    needs_sorting: bool,
     /// The ties that the page's ends cut through, whose ids decide which rows are on it.
     cut_ties: Option<Documents>,
     page: Option<Documents>,
@@ -236,8 +223,8 @@ impl Reading {
             .map(|index| ranked.get(index).map(|it| it.rank).filter(|rank| *rank < index));
         let tied = (0..ranked.len()).filter(|index| cut.contains(&Some(ranked[*index].rank)));
         let cut_ties = Some(Documents::new(&ranked, tied));
-        let (projection, needs_sorting) = (page.projection, page.needs_sorting && !page.is_partial);
-        Self { ranked, wanted, projection, needs_sorting, cut_ties, page: None, surplus_bytes }
+        let projection = page.projection;
+        Self { ranked, wanted, projection, cut_ties, page: None, surplus_bytes }
     }
 
     /// Once it has run, a reading of only some `rows` of its page.
@@ -249,14 +236,8 @@ impl Reading {
         )
     }
 
-    /// Once it has run, where the rows of its page are, in the order by which they were chosen.
-    pub fn places(&self) -> impl Iterator<Item = Place> {
-        self.ranked[self.wanted.clone()].iter().map(|it| it.place)
-    }
-
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Row>, ReadError> {
-        let Self { ranked, wanted, projection, needs_sorting, cut_ties, page, surplus_bytes } =
-            self;
+        let Self { ranked, wanted, projection, cut_ties, page, surplus_bytes } = self;
         if let Some(ties) = cut_ties {
             let by_id =
                 ties.run(ranked, &Projection::default(), scope, reader).inspect_err(|_| {
@@ -284,10 +265,6 @@ impl Reading {
         ranked[wanted.clone()].iter_mut().zip(&documents).for_each(|(it, read)| *it = read.0);
         let row =
             |(Ranked { distance, .. }, document)| Row { distance, ..Row::new(document, None) };
-        let mut rows = Vec::from_iter(documents.into_iter().map(row));
-        if *needs_sorting {
-            sort_by_distance(&mut rows);
-        }
-        Ok(rows)
+        Ok(documents.into_iter().map(row).collect())
     }
 }

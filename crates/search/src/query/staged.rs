@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_governor::release;
 use freshet_model::request::limits::MAX_QUERY_ROWS;
-use freshet_model::{Field, Filter, Id, Output, Projection, Query, Ranking, Row, Scalar};
+use freshet_model::{Effort, Field, Filter, Id, Output, Projection, Query, Ranking, Row, Scalar};
 
 use super::best_first::{BestFirst, among};
-use super::rows::{ResultPage, sort_by_distance};
+use super::rows::ResultPage;
 
 /// A limit on groups first asks for this many times the rows that it needs, and at least the least.
 const FIRST_SURPLUS: usize = 2;
@@ -67,10 +67,7 @@ impl Staged {
         filter: Option<Filter>,
         page: ResultPage,
     ) -> Self {
-        // Approximate searches of other depths or filters find other rows. So every page of such a
-        // ranking makes the same ones, and only stops sooner or later.
-        let needed = if is_approximate(&ranking) { 0 } else { page.end() };
-        let asked = needed.saturating_mul(FIRST_SURPLUS).max(LEAST_ROWS_ASKED);
+        let asked = page.end().saturating_mul(FIRST_SURPLUS).max(LEAST_ROWS_ASKED);
         let (counts, kept) = (BTreeMap::new(), BTreeSet::new());
         let rule = PerGroup { ranking, fields: fields.clone(), limit, asked, counts, kept };
         Self::new(fields, Rule::PerGroup(rule), filter, page)
@@ -138,10 +135,12 @@ impl Staged {
         if let Rule::PerGroup(PerGroup { ranking, .. }) | Rule::BestFirst(BestFirst { ranking, .. }) =
             &self.rule
             && is_approximate(ranking)
-            && !self.page.is_partial
         {
             // A later search may have found a nearer row than an earlier one did.
-            sort_by_distance(&mut rows);
+            let bits = |row: &Row| row.distance.map(|it| it.to_f64().to_bits());
+            rows.sort_by(|it, next| {
+                (bits(it), &it.document.id).cmp(&(bits(next), &next.document.id))
+            });
         }
         if !rows.is_empty() && self.lacks_some_of_the_page() {
             self.filters = vec![among(rows.iter().map(|row| &row.document.id))];
@@ -169,7 +168,7 @@ impl Staged {
 }
 
 fn is_approximate(ranking: &Ranking) -> bool {
-    matches!(ranking, Ranking::Nearest { exact: false, .. })
+    matches!(ranking, Ranking::Nearest { effort: Effort::Target(_), .. })
 }
 
 /// What reading `rows` was charged.

@@ -11,9 +11,6 @@
 use super::SignSpace;
 use crate::kernels::sift::{COUNTS, MAX_OCTETS, NO_LIMIT, OCTET, STEPS};
 
-/// A count may be this many standard deviations above its mean. Of the rows that only just belong in an
-/// answer, about 1 in 300 then fail at some depth, and far fewer of the others.
-pub const DEVIATIONS: f32 = 3.1;
 /// The share by which the sizes of a query's largest coordinates usually differ from their means.
 const SIZE_SPREAD: f32 = 0.04;
 /// The usual spread of the cosines of the rows that are not near. It steers only the time.

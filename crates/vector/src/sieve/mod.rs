@@ -18,8 +18,7 @@
 //! Signs are stored by coordinate, as a column store would. A search reads only the coordinates in which
 //! its query is largest. Short vectors are rotated into more dimensions, to give it larger ones to choose.
 //!
-//! A sieve only saves time, so it is used if it is in memory, and never fetched. An answer is the same
-//! either way, since a row's [floor](crate::sieve_floors) is worked out from its full vector.
+//! A sieve only saves time, so it is used if it is in memory, and never fetched.
 
 mod build;
 mod gaps;
@@ -33,8 +32,6 @@ mod tile;
 
 pub use build::SieveBuilder;
 pub use gaps::{Gaps, SPREAD_BUNDLES, gaps_of, is_any_far, spread_over_bundles};
-#[cfg(test)]
-pub use schedule::FORCED_SCHEDULE;
 pub use schedule::Schedule;
 pub use sifter::{Sifter, has_dense_line};
 pub use space::SignSpace;

@@ -5,9 +5,10 @@
 use std::sync::OnceLock;
 
 use super::SignSpace;
-use super::limits::{DEVIATIONS, Limits};
+use super::limits::Limits;
 use crate::kernels::sift::{Bits, LINE_ROWS, MAX_OCTETS, OCTET, STEPS};
 use crate::kernels::{CodeLayout, MAX_DIMENSIONS};
+use crate::leeway::Leeway;
 
 /// Costs are in lines of memory that are read in a run. One that is read alone costs this many, and
 /// so much is spent on each code besides reading it.
@@ -21,12 +22,6 @@ const DENSITIES: usize = class_of(LINE_ROWS as u32) + 1;
 const CODE_CLASSES: usize = class_of(1024) + 1;
 const SPACES: usize = MAX_DIMENSIONS.ilog2() as usize + 1;
 
-#[cfg(test)]
-thread_local! {
-    /// Tests set this, to make this thread's sieves err far more often.
-    pub static FORCED_SCHEDULE: std::cell::Cell<Option<&'static Schedule>> = const { std::cell::Cell::new(None) };
-}
-
 pub struct Schedule {
     pub limits: Limits,
     /// A tile is sifted if a line has at least so many matches.
@@ -37,19 +32,15 @@ pub struct Schedule {
 
 impl Schedule {
     /// That for signs in this `space`, beside codes of this `shape`.
-    pub fn of(space: SignSpace, shape: CodeLayout) -> &'static Self {
-        static KNOWN: [[OnceLock<Box<Schedule>>; CODE_CLASSES]; SPACES] =
-            [const { [const { OnceLock::new() }; _] }; _];
-        #[cfg(test)]
-        if let Some(forced) = FORCED_SCHEDULE.get() {
-            return forced;
-        }
+    pub fn of(space: SignSpace, shape: CodeLayout, leeway: Leeway) -> &'static Self {
+        static KNOWN: [[[OnceLock<Box<Schedule>>; CODE_CLASSES]; SPACES]; Leeway::KINDS] =
+            [const { [const { [const { OnceLock::new() }; _] }; _] }; _];
         let class = class_of(shape.row_bytes() as u32).min(CODE_CLASSES - 1);
-        KNOWN[space.dimensions.ilog2() as usize][class]
-            .get_or_init(|| Self::new(space, middle_of(class), DEVIATIONS).into())
+        KNOWN[leeway as usize][space.dimensions.ilog2() as usize][class]
+            .get_or_init(|| Self::new(space, middle_of(class), leeway.of_signs()).into())
     }
 
-    pub fn new(space: SignSpace, code_bytes: f32, deviations: f32) -> Self {
+    fn new(space: SignSpace, code_bytes: f32, deviations: f32) -> Self {
         let (limits, code_lines) =
             (Limits::new(space, deviations), code_bytes / size_of::<Bits>() as f32);
         let picking_cost = (1.0 + code_lines) * SCATTERED_LINE_COST;

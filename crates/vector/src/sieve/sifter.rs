@@ -9,6 +9,7 @@ use crate::kernels::sift::{
     Bits, LINE_BUNDLES, LINE_ROWS, Line, MAX_OCTETS, OCTET, Octet, OnLines, dispatch,
 };
 use crate::kernels::{CodeLayout, prefetch, vectorised};
+use crate::leeway::Leeway;
 use crate::recycled::Recycled;
 
 /// A line's test is chosen this many lines before it is made, and its bounds are loaded this many before that.
@@ -16,9 +17,7 @@ const LINES_AHEAD: usize = 12;
 /// Signs are loaded this many octets before they are counted.
 const OCTETS_AHEAD: usize = 16;
 
-#[derive(Clone)]
 pub struct Sifter {
-    space: SignSpace,
     /// The query's coordinates, the largest first. Those tell the most of a row's cosine.
     octets: [Octet; MAX_OCTETS],
     unit: f32,
@@ -26,7 +25,7 @@ pub struct Sifter {
 }
 
 impl Sifter {
-    pub fn new(query: &RoundedQuery, shape: CodeLayout, space: SignSpace) -> Self {
+    pub fn new(query: &RoundedQuery, shape: CodeLayout, space: SignSpace, leeway: Leeway) -> Self {
         let (mut point, mut room) = (Recycled::default(), Recycled::default());
         query.decode(&mut point);
         let turned = RoundedQuery::new(space.coordinates(&point, &mut room));
@@ -39,10 +38,9 @@ impl Sifter {
             Octet { coordinates, signs }
         };
         Self {
-            space,
             octets: std::array::from_fn(octet),
             unit: Gaps::new(query).unit,
-            schedule: Schedule::of(space, shape),
+            schedule: Schedule::of(space, shape, leeway),
         }
     }
 
@@ -58,24 +56,17 @@ impl Sifter {
         crate::RowCounts::add(|counts| &mut counts.signs, octets * OCTET * LINE_ROWS);
     }
 
-    /// The count that [`Self::sift`] would reach for a row with this `residual`, after each octet.
-    pub fn counts_of(&self, residual: &[f32]) -> [u8; MAX_OCTETS] {
-        let (mut counts, mut count, mut room) = ([0; MAX_OCTETS], 0u8, Recycled::default());
-        let values = self.space.coordinates(residual, &mut room);
-        for (octet, so_far) in self.octets.iter().zip(&mut counts) {
-            for (&coordinate, sign) in octet.coordinates.iter().zip(octet.signs) {
-                let differs = (values[usize::from(coordinate)] < 0.0) != (sign != 0);
-                count += u8::from(differs);
-            }
-            *so_far = count;
-        }
-        counts
-    }
-
-    /// Whether a row with these `counts` fails at some depth, at this `step`.
-    pub fn may_fail(&self, counts: &[u8; MAX_OCTETS], step: u8) -> bool {
-        let limits = self.schedule.limits.counts.iter().map(|limits| limits[usize::from(step)]);
-        counts.iter().zip(limits).any(|(&count, limit)| count > limit)
+    /// Whether a row with these `coordinates` fails at each depth, at this `step`.
+    #[cfg(test)]
+    pub fn failures(&self, coordinates: &[f32], step: usize) -> [bool; MAX_OCTETS] {
+        let mut count = 0;
+        std::array::from_fn(|last| {
+            let Octet { coordinates: places, signs } = self.octets[last];
+            let differs =
+                |at: &usize| (coordinates[usize::from(places[*at])] < 0.0) != (signs[*at] != 0);
+            count += (0..OCTET).filter(differs).count();
+            count > self.schedule.limits.counts[last][step].into()
+        })
     }
 }
 

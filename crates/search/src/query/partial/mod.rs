@@ -20,7 +20,7 @@ use freshet_vector::Bound;
 use serde::{Deserialize, Serialize};
 
 pub use self::hits::Hit;
-use self::hits::{Fallbacks, Hits};
+use self::hits::Hits;
 pub use self::proximity::Proximity;
 pub use self::search::{PartSearch, Seat, Shortlist};
 pub use self::statistics::{Counting, Statistics};
@@ -35,8 +35,6 @@ pub struct Partial {
     totals: Totals,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     bound: Option<Bound>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    fallbacks: Fallbacks,
 }
 
 /// What the partial answers of all the parts come to.
@@ -55,14 +53,11 @@ impl Partial {
 
     /// Adds the answer of other parts to one that began as the default. `query` may be bound to the
     /// `schema` of any part.
-    pub fn merge(&mut self, mut other: Self, query: &Query, schema: &Schema) {
+    pub fn merge(&mut self, other: Self, query: &Query, schema: &Schema) {
         match &query.output {
             Output::Rows { ranking, offset, limit, .. } => {
                 self.bound = self.bound.into_iter().chain(other.bound).reduce(Bound::least);
-                self.hits.settle(std::mem::take(&mut self.fallbacks), self.bound);
-                other.hits.settle(other.fallbacks, self.bound);
                 self.hits.merge(other.hits, ranking, offset.saturating_add(*limit));
-                self.fallbacks = self.hits.take_fallbacks();
             }
             Output::Aggregates(aggregates) => {
                 self.totals.merge(other.totals, aggregates, 1, schema)
@@ -84,8 +79,8 @@ impl Partial {
     /// Ends the merging.
     pub fn finish(self, query: &Query, schema: &Schema) -> Result<Merged, Damaged> {
         let (keys, aggregates) = match &query.output {
-            Output::Rows { ranking, offset, limit, .. } => {
-                return Ok(Merged::Hits(self.hits.into_page(ranking, *offset, *limit)));
+            Output::Rows { offset, limit, .. } => {
+                return Ok(Merged::Hits(self.hits.into_page(*offset, *limit)));
             }
             Output::Aggregates(aggregates) => (&[][..], aggregates),
             Output::Groups(grouping) => (&grouping.keys[..], &grouping.aggregates),

@@ -4,7 +4,7 @@
 //! far. So the nearest part is searched first, and the others only within its [`Bound`](freshet_vector::Bound).
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_model::{Output, Query, Ranking, Vector, VectorId};
+use freshet_model::{Effort, Output, Query, Ranking, Vector, VectorId};
 use freshet_vector::Nearest;
 
 use crate::Snapshot;
@@ -15,11 +15,17 @@ pub struct Proximity {
     search: Option<(VectorId, Nearest)>,
 }
 
-/// The vector of a plain approximate search. No other kind gives or takes a bound.
+/// The vector of a search by `ANN` with no cursor. No other kind gives or takes a bound.
 pub(super) fn bounded_vector(query: &Query) -> Option<(VectorId, &Vector)> {
     match &query.output {
         Output::Rows {
-            ranking: Ranking::Nearest { attribute, vector, exact: false, after: None },
+            ranking:
+                Ranking::Nearest {
+                    attribute,
+                    vector,
+                    effort: Effort::Target(_) | Effort::Page,
+                    after: None,
+                },
             ..
         } => Some((*attribute, vector)),
         _ => None,
@@ -35,7 +41,10 @@ impl Proximity {
     /// For all of a request's `queries`.
     pub fn new(snapshot: Snapshot, queries: &[Query]) -> Self {
         let search = queries.iter().find_map(bounded_vector).and_then(|(id, vector)| {
-            Some((id, Nearest::new(snapshot.schema().vector(id)?, vector.clone(), 1, false)))
+            Some((
+                id,
+                Nearest::new(snapshot.schema().vector(id)?, vector.clone(), 1, Effort::USUAL),
+            ))
         });
         Self { snapshot, search }
     }

@@ -5,14 +5,13 @@ use std::time::Duration;
 use freshet_format::{ReadError, Reader};
 use freshet_governor::release;
 use freshet_model::{
-    Field, Filter, Float, Id, Measure, Output, Projection, Query, Ranking, Row, Scalar, Score,
-    Worth,
+    Field, Filter, Float, Id, Output, Projection, Query, Ranking, Row, Scalar, Score, Worth,
 };
 use freshet_vector::Bound;
 use serde::{Deserialize, Serialize};
 
 use super::Partial;
-use super::hits::{Fallbacks, Hit, Hits, SortKey};
+use super::hits::{Hit, Hits, SortKey};
 use super::proximity::bounded_vector;
 use crate::query::Work;
 use crate::query::rows::Reading;
@@ -67,15 +66,12 @@ impl PartSearch {
         }
         let mut search = Search::filtering_first(snapshot, query);
         let page = match &mut search.work {
-            Work::Nearest(nearest, page) => {
-                nearest.join();
-                Some(page)
-            }
+            Work::Nearest(_, page) => Some(page),
             Work::Staged(work) => Some(&mut work.0.page),
             _ => None,
         };
         if let Some(page) = page {
-            (page.is_partial, page.includes_cursor) = (true, seat.follows_cursor);
+            page.includes_cursor = seat.follows_cursor;
         }
         Self { search, part: seat.number, order, grouped, takes_bound }
     }
@@ -113,22 +109,14 @@ impl PartSearch {
 
     fn rank(&mut self, reader: &Reader) -> Result<(Partial, Shortlist), ReadError> {
         let rows = self.search.run(reader)?.into_rows();
-        let mut hits = Vec::from_iter(rows.into_iter().zip(0..).map(|(row, at)| self.hit(row, at)));
+        let hits = Vec::from_iter(rows.into_iter().zip(0..).map(|(row, at)| self.hit(row, at)));
         let ranking = match std::mem::replace(&mut self.search.work, Work::Nothing) {
             Work::Reading(reading) => Some(reading),
             _ => None,
         };
-        let (mut bound, mut fallbacks) = (None, Fallbacks::new());
-        if let (Some(kept), Some(ranking)) = (self.search.for_merging.take(), &ranking) {
-            bound = kept.bound;
-            for (hit, place) in hits.iter_mut().zip(ranking.places()) {
-                let moved = kept.standings.get(&place);
-                hit.standing = moved.map(|it| it.0).or(hit.distance.map(Measure::to_f64));
-                fallbacks.extend(moved.and_then(|it| Some((hit.position, it.1?))));
-            }
-        }
+        let bound = self.search.bound.filter(|_| self.takes_bound);
         let shortlist = Shortlist { ids: hits.iter().map(|hit| hit.id.clone()).collect(), ranking };
-        Ok((Partial { hits: Hits(hits), bound, fallbacks, ..Partial::default() }, shortlist))
+        Ok((Partial { hits: Hits(hits), bound, ..Partial::default() }, shortlist))
     }
 
     fn hit(&self, Row { document, distance, .. }: Row, position: u32) -> Hit {
@@ -148,16 +136,7 @@ impl PartSearch {
             }
         };
         let group = self.grouped.iter().copied().map(value).collect();
-        Hit {
-            id: document.id,
-            distance,
-            part: self.part,
-            position,
-            keys,
-            group,
-            standing: None,
-            fallback: None,
-        }
+        Hit { id: document.id, distance, part: self.part, position, keys, group, unused: None }
     }
 }
 

@@ -122,7 +122,7 @@ impl Line for Halves {
     }
 }
 
-/// See [`super::step_for`]. `min` and `max` give their second operand if either is NaN.
+/// As `step_for` in the plain kernel. `min` and `max` give their second operand if either is NaN.
 ///
 /// # Safety
 /// The processor must have AVX2.

@@ -59,7 +59,7 @@ pub trait Line: Copy {
     /// All ones for each bundle whose byte lacks this `bit`.
     fn lacking(bytes: &ByBundle, bit: usize) -> Self;
 
-    /// The [step](super::step_for) of each bundle.
+    /// The step of the cosine that the rows of each bundle need.
     fn steps(bounds: &Bounds, gaps: &[f32; LINE_BUNDLES], unit: f32) -> ByBundle;
 
     /// How many bundles have any bit set, and the sum of their `steps`.

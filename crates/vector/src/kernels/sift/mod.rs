@@ -12,7 +12,6 @@ mod plain;
 mod planes;
 
 pub use self::line::*;
-pub use self::plain::step_for;
 pub use self::planes::{Octet, Planes};
 use super::simd::Simd;
 

@@ -13,7 +13,7 @@ fn floor_within(value: f32, most: u8) -> u8 {
 /// The step of the cosine that rows with these [`Bounds`] need, in a cluster with this
 /// [`gap`](crate::sieve::Gaps::of). It never falls as the gap rises.
 #[inline(always)]
-pub fn step_for([ratio, inverse_square]: [f32; 2], gap: f32, unit: f32) -> u8 {
+fn step_for([ratio, inverse_square]: [f32; 2], gap: f32, unit: f32) -> u8 {
     // It is NaN or negative if there is no bound.
     let needed = unit * (ratio * (1.0 + gap * if gap < 0.0 { inverse_square } else { 1.0 }));
     floor_within(if needed > 0.0 { needed } else { 0.0 }, LAST_STEP)
