@@ -1,7 +1,9 @@
 //! Queries, recall measurements and listings.
 
 use freshet_api::{ListRequest, ReplyOptions, parse_list, parse_query, parse_recall};
-use freshet_model::{Aggregate, Field, Output, Projection, Ranking, Vector, VectorId};
+use freshet_model::{
+    Aggregate, Effort, Field, Output, Projection, Query, Ranking, RecallTarget, Vector, VectorId,
+};
 
 use crate::fixture::{LIBRARY, Namespace, assert_refusals};
 
@@ -21,11 +23,13 @@ fn the_limit_has_three_spellings_and_the_default_order_is_by_id() {
 
 #[test]
 fn a_query_vector_is_numbers_or_base64() {
-    for (rank_by, exact) in [(r#""ANN", [1, 0.5]"#, false), (r#""kNN", "AACAPwAAAD8=""#, true)] {
+    for (rank_by, effort) in
+        [(r#""ANN", [1, 0.5]"#, Effort::USUAL), (r#""kNN", "AACAPwAAAD8=""#, Effort::Exact)]
+    {
         let expected = Ranking::Nearest {
             attribute: VectorId::FIRST,
             vector: Vector([1.0, 0.5].into()),
-            exact,
+            effort,
             after: None,
         };
         let output = output(&format!(r#"{{"top_k": 1, "rank_by": ["vector", {rank_by}]}}"#));
@@ -46,6 +50,30 @@ fn numbers_that_are_read_in_one_pass_mean_what_they_do_to_the_parser() {
         });
         assert_eq!(short, long, "{numbers}");
     }
+}
+
+#[test]
+fn any_mention_of_after_or_offset_makes_a_page_and_otherwise_the_target_decides() {
+    let efforts = |body: String| {
+        let effort = |query: Query| match query.output {
+            Output::Rows { ranking: Ranking::Nearest { effort, .. }, .. } => effort,
+            other => panic!("{other:?}"),
+        };
+        Vec::from_iter(Namespace::with(LIBRARY).query(&body).unwrap().into_iter().map(effort))
+    };
+    let nearest = r#""top_k": 1, "rank_by": ["vector", "ANN", [1, 0]]"#;
+    for (more, effort) in [
+        (r#""offset": 0"#, Effort::Page),
+        (r#""offset": null"#, Effort::Page),
+        (r#""after": null, "recall_target": 0.9"#, Effort::Page),
+        (r#""recall_target": 0.9"#, Effort::Target(RecallTarget::LOWEST)),
+    ] {
+        assert_eq!(efforts(format!("{{{nearest}, {more}}}")), [effort], "{more}");
+    }
+    let fused =
+        format!(r#""queries": [{{{nearest}}}, {{{nearest}}}], "rerank_by": ["RRF"], "limit": 1"#);
+    assert_eq!(efforts(format!("{{{fused}}}")), [Effort::USUAL; 2]);
+    assert_eq!(efforts(format!(r#"{{{fused}, "offset": 0}}"#)), [Effort::Page; 2]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::sync::{Arc, LazyLock};
 
 use freshet_model::{
-    Aggregate, Answer, AttributeId, Document, Field, Filter, Id, Output, Projection, Query,
+    Aggregate, Answer, AttributeId, Document, Effort, Field, Filter, Id, Output, Projection, Query,
     Ranking, Scalar, ScalarType, Schema, Value, Vector, VectorId, Vectors,
 };
 use freshet_search::{Checkpoint, Chunk, IdLookups, Purpose, Segment, Snapshot, fold};
@@ -120,7 +120,7 @@ fn opening_for_a_write_reads_enough_to_apply_it_and_little_else() {
 fn a_query_takes_one_round_if_opening_could_afford_the_codes_and_otherwise_two() {
     let vector = random_vector(&mut generator());
     let nearest =
-        Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: false, after: None };
+        Ranking::Nearest { attribute: VectorId::FIRST, vector, effort: Effort::USUAL, after: None };
     let query = rows(None, nearest, 10);
     for (allowance_bytes, rounds) in [(60 << 20, 1), (16 << 20, 2), (1 << 20, 2)] {
         let (memory, bytes) = LARGE.opened(Purpose::Query, allowance_bytes);
@@ -170,7 +170,7 @@ fn a_nearest_query_takes_two_rounds_after_the_fronts() {
         let nearest = Ranking::Nearest {
             attribute: VectorId::FIRST,
             vector: random_vector(&mut generator),
-            exact: false,
+            effort: Effort::USUAL,
             after: None,
         };
         let query = rows(Some(filter), nearest, 10);
@@ -204,11 +204,11 @@ fn a_further_vector_is_found_as_well_and_as_soon_as_the_first() {
         let mut found = 0;
         for _ in 0..10 {
             let vector = random_vector(&mut generator);
-            let [query, exact] = [false, true].map(|exact| {
+            let [query, exact] = [Effort::USUAL, Effort::Exact].map(|effort| {
                 let ranking = Ranking::Nearest {
                     attribute: further,
                     vector: vector.clone(),
-                    exact,
+                    effort,
                     after: None,
                 };
                 rows(Some(filter.clone()), ranking, 10)

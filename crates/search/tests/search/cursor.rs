@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_model::{
-    Cursor, Document, Field, Filter, Id, Metric, Precision, Ranking, Row, Scalar, ScalarType,
-    Schema, Vector, VectorAttribute, VectorId,
+    Cursor, Document, Effort, Field, Filter, Id, Metric, Precision, Ranking, Row, Scalar,
+    ScalarType, Schema, Vector, VectorAttribute, VectorId,
 };
 use freshet_search::Widened;
 use freshet_vector::RowCounts;
@@ -23,7 +23,7 @@ fn after(last: Option<&Row>, vector: Vector, exact: bool) -> Ranking {
     Ranking::Nearest {
         attribute: VectorId::FIRST,
         vector,
-        exact,
+        effort: if exact { Effort::Exact } else { Effort::Page },
         after: last.map(cursor).map(Box::new),
     }
 }
@@ -52,10 +52,7 @@ fn a_cursor_walks_through_all_rows_in_order_and_repeats_none() {
         assert_eq!(whole.len(), (ROWS as usize).div_ceil(step));
         assert!(walk(true, &sizes) == whole);
 
-        let approximate = walk(false, &sizes);
-        let place = |row: &Row| (row.distance.unwrap().to_f64(), row.document.id.clone());
-        assert!(approximate.is_sorted_by(|left, right| place(left) < place(right)));
-        assert!(approximate.len() * 100 >= whole.len() * 99, "{} rows", approximate.len());
+        assert!(walk(false, &sizes) == whole);
     }
 }
 
@@ -75,7 +72,7 @@ fn a_deep_page_holds_its_recall_and_does_not_measure_all_the_rows_before_it() {
         let ids = BTreeSet::from_iter(page.iter().map(|row| &row.document.id));
         found += truth[5000..].iter().filter(|row| ids.contains(&row.document.id)).count();
     }
-    assert!(found >= 990, "{found} of 1,000");
+    assert!(found == 1000, "{found} of 1,000");
     assert!(measured / 50 < 5000, "{} rows a page", measured / 50);
 }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use freshet_model::{
-    Answer, Field, Filter, Id, Output, Query, Ranking, Scalar, ScalarType, Vector,
+    Answer, Effort, Field, Filter, Id, Output, Query, Ranking, RecallTarget, Scalar, ScalarType,
+    Vector,
 };
 use freshet_search::{
     Counting, Delta, Merged, PartSearch, Partial, Proximity, Seat, Shortlist, Snapshot, Statistics,
@@ -153,8 +154,12 @@ fn table_of_noise(queries: usize) -> (Table, Vec<Vector>) {
 fn approximate_searches_keep_their_recall() {
     let ((table, vectors), mut holders, mut found) = (table_of_noise(20), Holders::new(3), 0);
     for vector in vectors {
-        let exact = table.query(&nearest(&vector, true, None, 0, 30));
-        let answer = holders.query(&table, &table.snapshot, &nearest(&vector, false, None, 0, 30));
+        let exact = table.query(&nearest(&vector, Effort::Exact, None, 0, 30));
+        let answer = holders.query(
+            &table,
+            &table.snapshot,
+            &nearest(&vector, Effort::Target(RecallTarget::HIGHEST), None, 0, 30),
+        );
         found += answer.rows().iter().filter(|row| exact.rows().contains(row)).count();
     }
     assert!(found as f64 >= 0.99 * 600.0, "{found}");
@@ -166,7 +171,11 @@ fn pages_of_an_approximate_search_fit_together_whatever_bound_each_had() {
     let mut holders = Holders { move_chance: 0.0, ..Holders::new(3) };
     for vector in vectors {
         let mut page = |offset, limit| {
-            holders.query(&table, &table.snapshot, &nearest(&vector, false, None, offset, limit))
+            holders.query(
+                &table,
+                &table.snapshot,
+                &nearest(&vector, Effort::Page, None, offset, limit),
+            )
         };
         let mut paged = [0, 10, 20].map(|offset| page(offset, 10).into_rows()).concat();
         paged
@@ -194,7 +203,6 @@ fn a_page_of_few_matches_is_the_same_however_the_segments_are_divided() {
 }
 
 #[test]
-#[should_panic(expected = "known bug offset_pages_shift")]
 fn a_page_with_a_limit_for_each_group_is_the_same_however_the_segments_are_divided() {
     let group = |query: &mut Query| {
         let Output::Rows { ranking, .. } = &mut query.output else { unreachable!() };
@@ -202,7 +210,7 @@ fn a_page_with_a_limit_for_each_group_is_the_same_however_the_segments_are_divid
         *ranking = Ranking::PerGroup { ranking: inner, fields: vec![Field::Id], limit: 1 };
     };
     for ([_, quartered, halved], _) in pages_by_division(group) {
-        assert_eq!(quartered, halved, "known bug offset_pages_shift");
+        assert_eq!(quartered, halved);
     }
 }
 
@@ -212,7 +220,7 @@ fn pages_by_division(change: impl Fn(&mut Query)) -> Vec<([Vec<Id>; 3], Vec<Id>)
     let (table, vectors) = table_of_noise(300);
     let schema = table.snapshot.schema();
     for (vector, offset) in vectors.iter().flat_map(|it| [0, 10, 20].map(|offset| (it, offset))) {
-        let query = &mut nearest(vector, false, None, offset, 10);
+        let query = &mut nearest(vector, Effort::Page, None, offset, 10);
         change(query);
         let page = |holders: u128, shares_bound: bool| {
             let (_, parts) = table.snapshot.divide(|info| Some(info.contents.0 % holders));
@@ -236,24 +244,23 @@ fn pages_by_division(change: impl Fn(&mut Query)) -> Vec<([Vec<Id>; 3], Vec<Id>)
 }
 
 #[test]
-#[should_panic(expected = "known bug offset_pages_shift")]
 fn a_page_is_the_same_once_its_rows_are_indexed() {
     let (table, vectors) = table_of_noise(300);
     for (vector, limit) in vectors.iter().flat_map(|it| [10, 20, 30].map(|limit| (it, limit))) {
         // Rows that are not yet indexed are searched exactly.
-        let page = |exact| table.query(&nearest(vector, exact, None, 0, limit));
-        assert!(page(false) == page(true), "known bug offset_pages_shift");
+        let page = |effort| table.query(&nearest(vector, effort, None, 0, limit));
+        assert!(page(Effort::Page) == page(Effort::Exact));
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug cursor_skips_row")]
 fn a_row_that_one_page_misses_follows_its_cursor() {
     let (table, vectors) = table_of_noise(300);
     for (vector, limit) in vectors.iter().flat_map(|it| [10, 20, 30].map(|limit| (it, limit))) {
-        let page = |exact, after| table.query(&nearest(vector, exact, after, 0, limit)).into_rows();
-        let first = page(false, None);
-        let both = [page(false, first.last()), first.clone()].concat();
-        assert!(page(true, None).iter().all(|it| both.contains(it)), "known bug cursor_skips_row");
+        let page =
+            |effort, after| table.query(&nearest(vector, effort, after, 0, limit)).into_rows();
+        let first = page(Effort::Page, None);
+        let both = [page(Effort::Page, first.last()), first.clone()].concat();
+        assert!(page(Effort::Exact, None).iter().all(|it| both.contains(it)));
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_format::Reader;
-use freshet_model::{Output, Precision, Ranking, ScalarType, Vector, VectorId};
+use freshet_model::{Effort, Output, Precision, Ranking, ScalarType, Vector, VectorId};
 use rand::seq::SliceRandom;
 
 use crate::generate::{Generator, rows};
@@ -32,7 +32,8 @@ fn check(table: &Table, generator: &mut Generator) {
     for (attribute, declared) in table.schema.live_vectors() {
         let (vector, exact) =
             (generator.vector(declared.dimensions), generator.pick(&[true, false]));
-        let mut query = rows(None, Ranking::Nearest { attribute, vector, exact, after: None }, 10);
+        let effort = if exact { Effort::Exact } else { Effort::USUAL };
+        let mut query = rows(None, Ranking::Nearest { attribute, vector, effort, after: None }, 10);
         let Output::Rows { projection, .. } = &mut query.output else { unreachable!() };
         projection.vectors = table.schema.vector_ids().collect();
         oracle::check(&table.schema, &table.documents, &query, &table.query(&query));

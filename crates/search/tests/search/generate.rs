@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use freshet_model::{
-    Aggregate, Attribute, AttributeId, Document, Field, Filter, Float, Id, Metric, Output,
+    Aggregate, Attribute, AttributeId, Document, Effort, Field, Filter, Float, Id, Metric, Output,
     Precision, Projection, Query, Ranking, Scalar, ScalarType, Schema, Value, Vector,
     VectorAttribute, VectorId, Vectors,
 };
@@ -241,7 +241,11 @@ impl Generator {
             (1, Some((attribute, vector))) => Ranking::Nearest {
                 attribute,
                 vector,
-                exact: !approximate || self.random.random(),
+                effort: if !approximate || self.random.random() {
+                    Effort::Exact
+                } else {
+                    Effort::USUAL
+                },
                 after: None,
             },
             _ => Ranking::Field { field: ordered, descending: self.random.random() },

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
 use freshet_model::{
-    Answer, Attribute, Changes, Document, Id, Query, Ranking, Scalar, ScalarType, Schema, Value,
-    Vector, VectorId,
+    Answer, Attribute, Changes, Document, Effort, Id, Query, Ranking, Scalar, ScalarType, Schema,
+    Value, Vector, VectorId,
 };
 use freshet_search::{Checkpoint, Chunk, IdLookups, Search, Snapshot, TestedRows};
 use serde_json::{Value as Json, json};
@@ -214,9 +214,9 @@ fn a_cold_search_among_short_vectors_asks_for_a_window_of_rows_at_a_time() {
     table.write((0..MANY).map(row).collect(), vec![]);
     table.fold_all();
     // From so far away, no code tells any two rows apart.
-    for exact in [true, false] {
+    for effort in [Effort::Exact, Effort::USUAL] {
         let (attribute, vector) = (VectorId::FIRST, Vector([1e9, 1e9].into()));
-        let query = rows(None, Ranking::Nearest { attribute, vector, exact, after: None }, 10_000);
+        let query = rows(None, Ranking::Nearest { attribute, vector, effort, after: None }, 10_000);
         let (mut search, mut most_rows) = (Search::new(table.snapshot.clone(), query), 0);
         table.objects.read(|reader| {
             search.run(reader).inspect_err(|_| {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use freshet_format::{ObjectId, Reader};
 use freshet_model::text::TextOptions;
 use freshet_model::{
-    Attribute, AttributeId, Changes, Document, Field, Filter, Id, Output, Projection, Query,
-    Ranking, Scalar, ScalarType, Schema, Score, Value, Vector, VectorId, Vectors,
+    Attribute, AttributeId, Changes, Document, Effort, Field, Filter, Id, Output, Projection,
+    Query, Ranking, Scalar, ScalarType, Schema, Score, Value, Vector, VectorId, Vectors,
 };
 use freshet_search::{
     Chunk, Rotation, TestedRows, TextSource, fold, merge, merge_with, text_bytes, text_room_bytes,
@@ -180,7 +180,8 @@ fn a_search_among_equal_vectors_stops_before_it_takes_more_than_it_may() {
     let row = |id| Document { vectors: [vector.clone()].into_iter().collect(), ..document(id, []) };
     table.write((0..100_000).map(row).collect(), vec![]);
     table.fold_all();
-    let ranking = Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: true, after: None };
+    let ranking =
+        Ranking::Nearest { attribute: VectorId::FIRST, vector, effort: Effort::Exact, after: None };
     let query = rows(None, ranking, 10);
     let blocks = Arc::new(table.objects.blocks.clone());
     let search = || drop(table.query_from(blocks.clone(), &query));
@@ -200,7 +201,8 @@ fn a_shortlist_of_a_few_megabytes_is_charged_until_its_search_ends() {
     table.fold_all();
     // From so far away, no code tells any two rows apart.
     let (attribute, vector) = (VectorId::FIRST, Vector([1e9, 1e9].into()));
-    let query = rows(None, Ranking::Nearest { attribute, vector, exact: false, after: None }, 10);
+    let query =
+        rows(None, Ranking::Nearest { attribute, vector, effort: Effort::USUAL, after: None }, 10);
     let blocks = Arc::new(table.objects.blocks.clone());
     let search = |times| (0..times).for_each(|_| drop(table.query_from(blocks.clone(), &query)));
     assert!(!taken_within(2 << 20, || search(1)).1);

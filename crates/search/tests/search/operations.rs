@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_model::{
-    Aggregate, Answer, Field, Filter, Id, Output, Precision, Query, Ranking, ScalarType,
+    Aggregate, Answer, Effort, Field, Filter, Id, Output, Precision, Query, Ranking, ScalarType,
 };
 use rand::RngExt;
 
@@ -26,13 +26,13 @@ fn check_queries(table: &Table, generator: &mut Generator, count: usize) {
 /// Among equal vectors, approximate search may pass over an indexed row, but not one in the tail.
 fn check_tail_is_exact(table: &Table, mut query: Query, answer: &Answer) {
     let (
-        Output::Rows { ranking: Ranking::Nearest { exact, .. }, offset: 0, .. },
+        Output::Rows { ranking: Ranking::Nearest { effort, .. }, offset: 0, .. },
         Answer::Rows(rows),
     ) = (&mut query.output, answer)
     else {
         return;
     };
-    *exact = true;
+    *effort = Effort::Exact;
     let Answer::Rows(nearest) = table.query(&query) else { unreachable!() };
     for row in nearest.iter().filter(|row| !rows.contains(row)) {
         let mut unindexed = table.log.iter().flat_map(|changes| &changes.upserts);
@@ -191,9 +191,9 @@ fn the_tail_alone_equals_brute_force_with_ties_and_near_duplicates() {
             let mut query = generator.query(true);
             let answer = table.query(&query);
             // In the tail, an approximate search is held to the standard of an exact one.
-            if let Output::Rows { ranking: Ranking::Nearest { exact, .. }, .. } = &mut query.output
+            if let Output::Rows { ranking: Ranking::Nearest { effort, .. }, .. } = &mut query.output
             {
-                *exact = true;
+                *effort = Effort::Exact;
             }
             oracle::check(&table.schema, &table.documents, &query, &answer);
         }

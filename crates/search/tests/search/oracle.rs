@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_model::{
-    Aggregate, Aggregated, Answer, Computation, Computed, Document, Field, Grouping, Id, Measure,
-    Metric, Output, Projection, Query, Ranking, Row, Scalar, Schema, Term, Vector, VectorId,
-    Vectors,
+    Aggregate, Aggregated, Answer, Computation, Computed, Document, Effort, Field, Grouping, Id,
+    Measure, Metric, Output, Projection, Query, Ranking, Row, Scalar, Schema, Term, Vector,
+    VectorId, Vectors,
 };
 
 /// Checks `answer` to `query`. ANN is given few enough rows to find the nearest, but of many equal
@@ -65,7 +65,7 @@ pub fn check(schema: &Schema, documents: &BTreeMap<Id, Document>, query: &Query,
             };
             let mut expected: Vec<_> = page.map(row).collect();
             assert_eq!(rows.len(), expected.len(), "{query:?}");
-            if let Ranking::Nearest { exact: false, .. } = ranking {
+            if let Ranking::Nearest { effort: Effort::Target(_), .. } = ranking {
                 let distances =
                     |rows: &[Row]| rows.iter().map(|it| it.distance).collect::<Vec<_>>();
                 assert_eq!(distances(rows), distances(&expected), "{query:?}");

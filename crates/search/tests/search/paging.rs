@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_model::{
-    Document, Field, Filter, Id, Metric, Output, Precision, Query, Ranking, Scalar, ScalarType,
-    Schema, Vector, VectorAttribute, VectorId,
+    Document, Effort, Field, Filter, Id, Metric, Output, Precision, Query, Ranking, Scalar,
+    ScalarType, Schema, Vector, VectorAttribute, VectorId,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -46,7 +46,7 @@ fn page(table: &Table, memory: &Arc<Memory>, number: u64, start: usize, size: us
     page_of(
         table,
         memory,
-        rows(None, Ranking::Nearest { attribute, vector, exact: false, after: None }, size),
+        rows(None, Ranking::Nearest { attribute, vector, effort: Effort::Page, after: None }, size),
         start,
     )
 }
@@ -72,8 +72,7 @@ fn pages_neither_repeat_nor_skip_a_row() {
                 assert_eq!(ids.len(), size);
                 assert!(ids.into_iter().all(|id| paged.insert(id)), "query {number} repeats a row");
             }
-            // A row that only the last search found may be left for the next page.
-            let head = page(&table, &memory, number, 0, 25);
+            let head = page(&table, &memory, number, 0, 50);
             assert!(
                 head.iter().all(|id| paged.contains(id)),
                 "query {number} of {sizes:?} skips a row"
@@ -82,16 +81,15 @@ fn pages_neither_repeat_nor_skip_a_row() {
     }
 }
 
-/// The index may miss a row that the exact first page had, which shifts the second page by one.
 #[test]
-fn pages_by_offset_keep_their_recall_though_the_rows_are_indexed_between_them() {
+fn pages_by_offset_miss_no_row_though_the_rows_are_indexed_between_them() {
     let tables = [unindexed_table(1), table(1)];
     let memories = tables.each_ref().map(|table| Arc::new(table.objects.blocks.clone()));
     for number in 0..300 {
         let page = |at: usize, start, size| page(&tables[at], &memories[at], number, start, size);
         let paged = BTreeSet::from_iter([page(0, 0, 1000), page(1, 1000, 1000)].concat());
         let missed = page(0, 0, 2000).iter().filter(|id| !paged.contains(id)).count();
-        assert!(missed <= 10, "query {number} misses {missed} rows");
+        assert!(missed == 0, "query {number} misses {missed} rows");
     }
 }
 
@@ -144,8 +142,12 @@ fn pages_of_any_sizes_make_up_one_search_whatever_each_finds_cached() {
         });
         for number in 0..120 {
             let vector = Vector(vector(2 * ROWS + number).0[..dimensions as usize].into());
-            let mut ranking =
-                Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: false, after: None };
+            let mut ranking = Ranking::Nearest {
+                attribute: VectorId::FIRST,
+                vector,
+                effort: Effort::Page,
+                after: None,
+            };
             if number % 5 == 0 {
                 ranking = Ranking::PerGroup {
                     ranking: ranking.into(),

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_format::encoding;
 use freshet_model::{
-    Aggregate, Answer, AttributeId, Cursor, Curve, Field, Filter, Output, Query, Ranking, Row,
-    Scalar, ScalarType, Score, Term, Value, Vector, VectorId,
+    Aggregate, Answer, AttributeId, Cursor, Curve, Effort, Field, Filter, Output, Query, Ranking,
+    Row, Scalar, ScalarType, Score, Term, Value, Vector, VectorId,
 };
 use freshet_search::{Counting, Merged, PartSearch, Partial, Seat, Statistics};
 use rand::rngs::StdRng;
@@ -165,7 +165,7 @@ fn scores_that_differ_only_beyond_the_digits_shown_keep_their_order() {
 
 pub fn nearest(
     vector: &Vector,
-    exact: bool,
+    effort: Effort,
     after: Option<&Row>,
     offset: usize,
     limit: usize,
@@ -175,7 +175,7 @@ pub fn nearest(
         id: row.document.id.clone(),
     };
     let (attribute, after) = (VectorId::FIRST, after.map(cursor).map(Box::new));
-    let ranking = Ranking::Nearest { attribute, vector: vector.clone(), exact, after };
+    let ranking = Ranking::Nearest { attribute, vector: vector.clone(), effort, after };
     let filter =
         Some(Filter::Not(Filter::In(Field::Id, (0..50).map(Scalar::Uint).collect()).into()));
     Query {
@@ -189,11 +189,13 @@ fn pages_after_a_cursor_pass_through_ties_as_in_one_table() {
     let mut generator = Generator::new(1, ScalarType::Uint, Some(2), 400);
     let (whole, vector) = (table_of(&mut generator), generator.vector(2));
     let (mut parts, mut paged) = (Parts::new(&whole, 5, 1), Vec::new());
-    while let page @ [_, ..] = parts.query(&nearest(&vector, true, paged.last(), 0, 17)).rows() {
+    while let page @ [_, ..] =
+        parts.query(&nearest(&vector, Effort::Exact, paged.last(), 0, 17)).rows()
+    {
         paged.extend_from_slice(page);
         assert!(paged.len() <= 400);
     }
-    assert_eq!(paged, whole.query(&nearest(&vector, true, None, 0, 400)).into_rows());
+    assert_eq!(paged, whole.query(&nearest(&vector, Effort::Exact, None, 0, 400)).into_rows());
 }
 
 #[test]
@@ -212,10 +214,12 @@ fn approximate_searches_keep_their_recall_and_their_pages_fit_together() {
     };
     let mut found = 0;
     for vector in &vectors {
-        let deep = ids(parts.query(&nearest(vector, false, None, 0, 30)));
-        found += deep.intersection(&ids(whole.query(&nearest(vector, true, None, 0, 30)))).count();
-        let pages =
-            [0, 10, 20].map(|offset| ids(parts.query(&nearest(vector, false, None, offset, 10))));
+        let deep = ids(parts.query(&nearest(vector, Effort::Page, None, 0, 30)));
+        found += deep
+            .intersection(&ids(whole.query(&nearest(vector, Effort::Exact, None, 0, 30))))
+            .count();
+        let pages = [0, 10, 20]
+            .map(|offset| ids(parts.query(&nearest(vector, Effort::Page, None, offset, 10))));
         assert_eq!(BTreeSet::from_iter(pages.into_iter().flatten()), deep);
     }
     assert!(found as f64 >= 0.99 * (30 * QUERIES) as f64, "{found}");

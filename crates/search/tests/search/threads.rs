@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_format::{Block, BlockKey, BlockSource, ObjectId, Tier};
 use freshet_governor::{Crew, with_crew};
-use freshet_model::{Answer, Cursor, Output, Query, Ranking, ScalarType, Vector, VectorId};
+use freshet_model::{Answer, Cursor, Effort, Output, Query, Ranking, ScalarType, Vector, VectorId};
 use freshet_search::{Search, SegmentInfo};
 use freshet_vector::RowCounts;
 use rand::RngExt;
@@ -114,7 +114,8 @@ fn a_vector_search_finds_the_same_rows_on_several_threads_which_share_its_bound(
     for (number, vector) in vectors.into_iter().enumerate() {
         let (attribute, exact) = (VectorId::FIRST, number % 50 == 0);
         let filter = (number % 3 == 0).then(|| generator.filter(0, field(0)));
-        let ranking = Ranking::Nearest { attribute, vector, exact, after: None };
+        let effort = if exact { Effort::Exact } else { Effort::Page };
+        let ranking = Ranking::Nearest { attribute, vector, effort, after: None };
         let mut query = rows(filter, ranking, generator.pick(&[1, 10, 10, 100]));
         runs += check(&table, &query);
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use freshet_model::{
-    Aggregate, Aggregated, Answer, AttributeId, Changes, Document, Filter, Float, Id, Output,
-    Query, Ranking, Scalar, ScalarType, Schema, Value, Vector, VectorId, Vectors,
+    Aggregate, Aggregated, Answer, AttributeId, Changes, Document, Effort, Filter, Float, Id,
+    Output, Query, Ranking, Scalar, ScalarType, Schema, Value, Vector, VectorId, Vectors,
 };
 use freshet_search::{Chunk, Search};
 
@@ -37,7 +37,7 @@ fn near_zero(colour: Option<u64>, limit: usize) -> Query {
         Ranking::Nearest {
             attribute: VectorId::FIRST,
             vector: Vector([0.0].into()),
-            exact: false,
+            effort: Effort::USUAL,
             after: None,
         },
         limit,

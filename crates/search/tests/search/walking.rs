@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_format::Reader;
-use freshet_model::{Filter, Ranking, ScalarType};
+use freshet_model::{Effort, Filter, Ranking, ScalarType};
 use freshet_search::Search;
 use freshet_vector::RowCounts;
 
@@ -36,7 +36,7 @@ fn a_walk_finds_the_nearest_live_matches_of_any_filter() {
         let (attribute, vector) = generator.query_vector().unwrap();
         let query = rows(
             Some(filter),
-            Ranking::Nearest { attribute, vector, exact: false, after: None },
+            Ranking::Nearest { attribute, vector, effort: Effort::USUAL, after: None },
             20,
         );
         let before = RowCounts::of_this_thread();

@@ -9,6 +9,7 @@ use super::*;
 use crate::codes::RoundedQuery;
 use crate::kernels::sift::{BUNDLE_ROWS, Bits, LINE_BUNDLES, LINE_ROWS, Line, STEPS};
 use crate::kernels::{CodeLayout, Width, floats, for_each_instruction_set};
+use crate::leeway::Leeway;
 use crate::target::Target;
 use crate::tests::fixture::*;
 use crate::tiles::{Listed, STRIP_WORDS};
@@ -27,16 +28,15 @@ fn worst_failure_rate(across: &[Vec<f32>; 2], steps: &[usize]) -> f64 {
             point
         });
         let shape = CodeLayout::new(Width::Two, query.len());
-        let sifter = Sifter::new(
-            &RoundedQuery::new(&query),
-            shape,
-            SignSpace::new(rotation, shape).unwrap(),
-        );
+        let (space, mut room) = (SignSpace::new(rotation, shape).unwrap(), Vec::new());
+        let sifter = Sifter::new(&RoundedQuery::new(&query), shape, space, Leeway::Wide);
         for (&step, failures) in steps.iter().zip(&mut failures) {
             let (cosine, mut row) = (step as f32 / STEPS as f32, query.clone());
             floats::scale(&mut row, cosine);
             floats::add_scaled(&mut row, &other, (1.0 - cosine * cosine).sqrt());
-            *failures += u32::from(sifter.may_fail(&sifter.counts_of(&row), step as u8));
+            *failures += u32::from(
+                sifter.failures(space.coordinates(&row, &mut room), step).contains(&true),
+            );
         }
     }
     f64::from(*failures.iter().max().unwrap()) / f64::from(ROTATIONS)
@@ -71,7 +71,8 @@ fn failures_on_the_edge(dimensions: usize, spread: f32, way: f32, trials: usize)
     let fixture = Fixture::new(attribute(dimensions, Metric::Cosine), vectors, &[ROWS]);
     let ((index, numbers), reader) = (&fixture.segments[0], Reader::new(fixture.blocks.clone()));
     let fails = |&row: &usize| {
-        let mut best = TopK::new(Metric::Cosine, Vector(point(numbers[row], way).into()), 1);
+        let mut best =
+            TopK::new(Metric::Cosine, Vector(point(numbers[row], way).into()), 1, Leeway::Wide);
         best.offer(crate::Part::Segment(0), 0, &fixture.vectors[numbers[row]]).unwrap();
         let words = Default::default();
         let target = Target::new(0, index, (&Everything(ROWS as u32), &words), &best, &reader);

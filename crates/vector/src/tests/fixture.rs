@@ -7,7 +7,7 @@ use freshet_format::{
     Block, BlockKey, BlockSource, BlockWriter, HEADER_BYTES, ObjectId, ReadError, Reader,
     RecordRef, RowTable, RowWriter, Tier,
 };
-use freshet_model::{Metric, Precision, Vector, VectorAttribute};
+use freshet_model::{Effort, Metric, Precision, RecallTarget, Vector, VectorAttribute};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
@@ -119,6 +119,8 @@ pub struct Fixture {
     /// Where the others are.
     pub tier: Tier,
     pub fronts: Blocks,
+    /// That of its searches which are not exact.
+    pub effort: Effort,
 }
 
 /// What a search found, and how many blocks and records it fetched in each round.
@@ -215,6 +217,7 @@ impl Fixture {
             tier: Tier::Bucket,
             blocks,
             fronts,
+            effort: Effort::Target(RecallTarget::HIGHEST),
         }
     }
 
@@ -241,7 +244,8 @@ impl Fixture {
         let reader = Reader::new(self.blocks.clone());
         let is_missed = |&position: &usize| {
             let query = Vector(self.vectors[position][..].into());
-            let mut nearest = Nearest::new(&self.attribute, query, 1, false);
+            let mut nearest =
+                Nearest::new(&self.attribute, query, 1, Effort::Target(RecallTarget::LOWEST));
             let found = nearest.run(&Parts { segments: &segments, tail: &[] }, &reader).unwrap();
             !found.iter().any(|found| match found.part {
                 Part::Segment(at) => self.segments[at as usize].1[found.row as usize] == position,
@@ -266,7 +270,8 @@ impl Fixture {
         let segments: Vec<_> = sets.iter().map(|(part, set)| (*part, set as _)).collect();
         let tail: Vec<_> = tail.iter().map(|(part, set)| (*part, set as _)).collect();
 
-        let mut nearest = Nearest::new(&self.attribute, Vector(query.into()), count, exact);
+        let effort = if exact { Effort::Exact } else { self.effort };
+        let mut nearest = Nearest::new(&self.attribute, Vector(query.into()), count, effort);
         let reader = Reader::new(Arc::new(Source { blocks: self.cached.clone(), tier: self.tier }));
         let (mut rounds, mut fetched_bytes, mut pinned_bytes) = (Vec::new(), 0, 0);
         let neighbors = loop {

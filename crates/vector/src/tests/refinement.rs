@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_format::{Block, ReadError, Reader, RowRecord, Tier};
-use freshet_model::{Metric, Vector};
+use freshet_model::{Effort, Metric, Vector};
 
 use super::fixture::*;
 use crate::{Nearest, Neighbor, Parts, Rotation};
@@ -23,22 +23,12 @@ fn cache(fixture: &mut Fixture, tier: Tier, refinements_one_in: Option<usize>) {
     (fixture.cached, fixture.tier) = (Arc::new(blocks), tier);
 }
 
-/// Makes its refinements wrongly fail rows far more often.
-fn make_unlucky(fixture: &mut Fixture) {
-    for (index, _) in &mut fixture.segments {
-        index.directory.refinements.as_mut().unwrap().error /= 5.0;
-    }
-}
-
-/// Its rows in the order that pages are cut from.
-fn answer(fixture: &Fixture, query: &[f32], count: usize, one_in: usize) -> Vec<u32> {
-    let mut found = fixture.search(query, count, false, &|at| at.is_multiple_of(one_in)).unwrap();
-    found.neighbors.sort_by_key(Neighbor::rank);
-    found.neighbors.iter().map(|it| it.row).collect()
+fn answer(fixture: &Fixture, query: &[f32], count: usize, one_in: usize) -> Vec<Neighbor> {
+    fixture.search(query, count, false, &|at| at.is_multiple_of(one_in)).unwrap().neighbors
 }
 
 #[test]
-fn pages_fit_together_whichever_refinements_are_in_memory_however_they_err() {
+fn pages_are_exact_whichever_refinements_are_in_memory() {
     let two_segments = attribute(DIMENSIONS, Metric::EuclideanSquared);
     for mut fixture in [
         Fixture::new(two_segments, noise(ROWS, DIMENSIONS, 1), &[4800, 4200]),
@@ -49,12 +39,9 @@ fn pages_fit_together_whichever_refinements_are_in_memory_however_they_err() {
             let filtered = queries.iter().zip([1, 2, 20].into_iter().cycle());
             Vec::from_iter(filtered.map(|(query, one_in)| answer(it, query, count, one_in)))
         };
-        // Codes err often too, so that either test may be the one to give a row its floor.
-        fixture.segments.iter_mut().for_each(|(index, _)| index.directory.code_error /= 3.0);
-        let usual = answers(&fixture, 50);
-        make_unlucky(&mut fixture);
+        fixture.effort = Effort::Exact;
         let deep = answers(&fixture, 50);
-        assert!(usual.iter().zip(&deep).filter(|(usual, deep)| usual != deep).count() > 20);
+        fixture.effort = Effort::Page;
         for cached in [
             None,
             Some((Tier::Disk, Some(1))),
@@ -105,7 +92,8 @@ fn a_cold_search_that_needs_one_wave_keeps_its_rows_however_little_room_it_has()
     let parts = Parts { segments: &[(index, &Everything(5000))], tail: &[] };
     let keeps_its_rows = |query: &Vec<f32>| {
         let reader = Reader::new(Arc::new(fixture.fronts.clone())).with_windows_divided_by(3);
-        let mut nearest = Nearest::new(&fixture.attribute, Vector(query[..].into()), 10, false);
+        let mut nearest =
+            Nearest::new(&fixture.attribute, Vector(query[..].into()), 10, Effort::USUAL);
         assert_eq!(nearest.run(&parts, &reader).err(), Some(ReadError::Missing));
         reader.take_missing();
         // These fill over half of its window.

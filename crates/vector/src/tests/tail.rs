@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use freshet_format::{Block, BlockKey, ReadError, Reader};
-use freshet_model::{Metric, Vector, VectorAttribute};
+use freshet_model::{Effort, Metric, Vector, VectorAttribute};
 use half::f16;
 
 use super::fixture::{METRICS, attribute, noise};
@@ -47,11 +47,12 @@ struct Case {
 
 impl Case {
     fn start(&self, attribute: &VectorAttribute) -> Nearest {
-        Nearest::new(attribute, Vector(self.query[..].into()), self.count, false)
+        Nearest::new(attribute, Vector(self.query[..].into()), self.count, Effort::USUAL)
     }
 
     fn brute_force(&self, metric: Metric, chunks: &[Rows]) -> Vec<Neighbor> {
-        let mut best = TopK::new(metric, Vector(self.query[..].into()), self.count);
+        let mut best =
+            TopK::new(metric, Vector(self.query[..].into()), self.count, Default::default());
         for (chunk, number) in chunks[self.first_chunk..].iter().zip(0..) {
             for (vector, row) in chunk.iter().zip(0..) {
                 if self.matches.0 >> (row % 64) & 1 == 1 {
