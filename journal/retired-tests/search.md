@@ -15,3 +15,4 @@ as a request with `after` or `offset` does. The vector crate's fixture searches 
 | `a_cursor_walks_through_all_rows_in_order_and_repeats_none`, `a_deep_page_holds_its_recall_and_does_not_measure_all_the_rows_before_it` | allow no miss, not 1% | stricter |
 | `pages_neither_repeat_nor_skip_a_row` | checks all 50 rows, not 25 | stricter |
 | `a_vector_search_finds_the_same_rows_on_several_threads_which_share_its_bound` | searches pages | only a page is promised to be the same on any threads |
+| `a_namespace_reports_its_true_recall_and_holds_each_target` | a target of 0.9 must give 0.9, and the default 0.98; both had to give 0.99 | decision 6: a search's strictness follows its target |
