@@ -157,12 +157,15 @@ pub struct ClusterArguments {
     #[arg(long, value_name = "DIR", conflicts_with = "urls")]
     pub cache_dir: Option<PathBuf>,
     /// For the scenarios beyond memory: the memory cache, as a share of the stored segments, or
-    /// for `matters` of the vectors and text.
+    /// for `matters` and `casewise` of the vectors and text.
     #[arg(long, value_name = "SHARE")]
     pub memory_share: Option<f64>,
     /// The same for the disk cache.
     #[arg(long, value_name = "SHARE")]
     pub disk_share: Option<f64>,
+    /// During each run, takes a tenth of each core in bursts of 10-50 ms. It needs root on Linux.
+    #[arg(long, conflicts_with = "urls")]
+    pub neighbour: bool,
     /// Further arguments for each local node, such as "--sponsors 0".
     #[arg(long, default_value = "", allow_hyphen_values = true)]
     pub node_flags: String,

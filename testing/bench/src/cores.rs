@@ -63,6 +63,13 @@ pub fn pin(process: u32, cores: &[usize]) -> Result<()> {
     Ok(())
 }
 
+#[cfg(target_os = "linux")]
+pub fn pin_this_thread(core: usize) -> Result<()> {
+    let mut set = rustix::thread::CpuSet::new();
+    set.set(core);
+    Ok(rustix::thread::sched_setaffinity(None, &set)?)
+}
+
 fn threads(process: u32) -> Result<Vec<Pid>> {
     let folders = std::fs::read_dir(format!("/proc/{process}/task"))?.flatten();
     Ok(folders.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?)).collect())
@@ -101,5 +108,10 @@ pub fn allowed() -> Result<Vec<usize>> {
 
 #[cfg(not(target_os = "linux"))]
 pub fn pin(_: u32, _: &[usize]) -> Result<()> {
+    allowed().map(drop)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn pin_this_thread(_: usize) -> Result<()> {
     allowed().map(drop)
 }

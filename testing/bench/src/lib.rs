@@ -18,6 +18,7 @@ pub mod data;
 mod drive;
 mod load;
 mod meter;
+mod neighbour;
 mod plan;
 mod progress;
 mod report;

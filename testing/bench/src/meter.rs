@@ -33,8 +33,10 @@ pub const DISK_READS_A_QUERY: &str = "device reads a query";
 pub const DEVICE_SHARE: &str = "nodes' share of the bytes read from the device";
 pub const GETS_A_QUERY: &str = "segment GETs a query";
 pub const BUCKET_KB_A_QUERY: &str = "segment KB fetched a query";
+pub const REQUEST_DOLLARS: &str = "dollars a month for requests";
 pub const NODE_CORES: &str = "node cores";
 pub const INDEXER_CORES: &str = "indexer cores";
+pub const NEIGHBOUR_CORES: &str = "neighbour cores";
 pub const PEAK_NODE_MIB: &str = "peak node MiB";
 
 /// The counters at one moment.
@@ -168,7 +170,8 @@ impl Reading {
     pub fn account(&self, earlier: &Self, run: &mut Run, target: &Target) {
         let seconds = self.seconds_since(earlier);
         let generator = self.generator_cpu_seconds - earlier.generator_cpu_seconds;
-        run.note("generator cores", generator / seconds);
+        // The neighbour's threads are in this process.
+        run.note("generator cores", generator / seconds - run.figure(NEIGHBOUR_CORES).unwrap_or(0.0));
         let (Some(now), Some(then)) = (&self.cluster, &earlier.cluster) else { return };
         let cores = |now: &Group, then| Some(now.cpu_seconds_since(then)? / seconds);
         run.note("emulator cores", cores(&now.emulator, &then.emulator));
@@ -198,7 +201,7 @@ impl Reading {
             (it.put + it.list) as f64 * DOLLARS_PER_PUT + it.get as f64 * DOLLARS_PER_GET
         };
         let spent = dollars(&all.total) - dollars(&before.total);
-        run.note("dollars a month for requests", spent / seconds * SECONDS_PER_MONTH);
+        run.note(REQUEST_DOLLARS, spent / seconds * SECONDS_PER_MONTH);
         run.note(
             "roster PUTs",
             (all.of(KeyKind::Roster).put - before.of(KeyKind::Roster).put) as f64,

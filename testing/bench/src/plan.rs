@@ -144,12 +144,7 @@ impl Plan {
         let mut streams = vec![
             self.queries("hot queries", hot_rate, Popularity::only(0)),
             self.queries("other queries", other_rate, others()),
-            Stream {
-                name: "hot writes",
-                rate: self.write_rate,
-                popularity: Popularity::only(0),
-                work: Work::Writes { mean_rows: self.rows_per_batch, mix: MIX },
-            },
+self.hot_writes(),
             self.other_writes(others()),
         ];
         streams.retain(|stream| self.namespaces > 1 || stream.name.starts_with("hot"));
@@ -165,6 +160,11 @@ impl Plan {
             Ranking::Hybrid => Work::Keywords { top_k, filters, is_hybrid: true },
         };
         Stream { name, rate, popularity, work }
+    }
+
+    pub fn hot_writes(&self) -> Stream {
+        let work = Work::Writes { mean_rows: self.rows_per_batch, mix: MIX };
+        Stream { name: "hot writes", rate: self.write_rate, popularity: Popularity::only(0), work }
     }
 
     pub fn other_writes(&self, popularity: Popularity) -> Stream {

@@ -22,7 +22,8 @@ use crate::data::{Dataset, Source};
 use crate::load::bulk::Bulk;
 use crate::load::observations::Observations;
 use crate::load::{Ranking, Running, Stream};
-use crate::meter::Reading;
+use crate::meter::{NEIGHBOUR_CORES, Reading};
+use crate::neighbour::Neighbour;
 use crate::plan::Plan;
 use crate::report::{Report, Run};
 use crate::saved::{Corpus, Saved};
@@ -45,6 +46,8 @@ pub struct Session {
     scratch: Option<TempDir>,
     /// Holds the nodes' disk caches, if they are apart from the other data. It is never kept.
     caches: Option<TempDir>,
+    /// Those that `--neighbour` disturbs. They are read before this process is pinned to fewer.
+    shared_cores: Option<Vec<usize>>,
 }
 
 impl Session {
@@ -73,6 +76,7 @@ impl Session {
     async fn open(plan: Plan, arguments: Arguments, cache_memory_bytes: u64) -> Result<Self> {
         let report = Report { plan: format!("{plan:?}"), ..Report::default() };
         let mut session = Self {
+            shared_cores: arguments.cluster.neighbour.then(cores::allowed).transpose()?,
             arguments,
             plan,
             report,
@@ -235,7 +239,11 @@ impl Session {
         let indexes_text = self.plan.ranking != Ranking::Vector;
         let now = Window { sent: clock::now() + 1, answered: clock::now() + 1 };
         let searched = ledgers.par_iter().enumerate().filter(|_| indexes_text);
-        let statistics = searched.map(|(namespace, it)| Statistics::of(&data, namespace, it, now));
+        let shard = self.arguments.load.shard;
+        let statistics = searched.map(|(namespace, ledger)| match shard.owns(namespace) {
+            true => Statistics::of(&data, namespace, ledger, now),
+            false => Statistics::default(),
+        });
         Ok(Target {
             statistics: statistics.collect(),
             nodes: Nodes::new(&urls)?,
@@ -249,7 +257,7 @@ impl Session {
             },
             data,
             ledgers: ledgers.into_iter().map(RwLock::new).collect(),
-            shard: self.arguments.load.shard,
+            shard,
         })
     }
 
@@ -277,6 +285,7 @@ impl Session {
         streams: Vec<Stream>,
         event: impl Future<Output = Result<T>>,
     ) -> Result<Measured<'_, T>> {
+        let neighbour = self.shared_cores.as_deref().map(Neighbour::start).transpose()?;
         let running =
             Running::start(target.clone(), streams, &self.plan, self.arguments.load.threads)?;
         let measure = async {
@@ -293,11 +302,13 @@ impl Session {
             never = show_progress(name, &running) => match never {},
         };
         let seen = block_in_place(|| running.finish())?;
+        let neighbour_cores = block_in_place(|| neighbour.map(Neighbour::stop).transpose())?;
         let mut run = block_in_place(|| Run::new(name, &seen, target, self.plan.recall_samples));
         if self.plan.resends > 0 {
             let measured = seen.refusals.iter().filter(|it| seen.span.contains(&it.due));
             run.note("429s, with those that were resent", measured.count() as f64);
         }
+        neighbour_cores.into_iter().for_each(|cores| run.note(NEIGHBOUR_CORES, cores));
         after.account(&before, &mut run, target);
         Ok(Measured { run: self.report.runs.push_mut(run), seen, event })
     }

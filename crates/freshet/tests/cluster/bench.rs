@@ -54,6 +54,26 @@ async fn hybrid_and_keyword_queries_are_answered_rightly_during_writes() {
 }
 
 #[tokio::test]
+async fn casewise_mixes_its_kinds_of_request_and_adds_up_their_cost() {
+    let folder = Folder::new();
+    let arguments = "casewise-many --namespaces 12 --rows 3000 --largest 1000 --dimensions 16 \
+        --query-rate 100 --write-rate 100 --seconds 3 --warm-up 0 --nodes 2 --indexers 1";
+    let report = report(folder.0.path(), "out", arguments).await;
+    let run = &report["runs"][1];
+    for name in ["hot vector", "hot hybrid", "other vector", "other hybrid", "hot writes"] {
+        let series = run["series"].as_array().unwrap().iter().find(|it| it["name"] == name);
+        assert_ne!(series.unwrap()["total"]["offered"], 0, "{name}");
+    }
+    let figure = |name: &str| {
+        let found = run["figures"].as_array().unwrap().iter().find(|it| it[0] == name);
+        found.unwrap()[1].as_f64().unwrap()
+    };
+    let rows = figure("rows loaded into a query's namespace, on average");
+    assert!((250.0..1000.0).contains(&rows), "the larger ones are busier: {rows}");
+    assert!(figure("dollars a month in all") > figure("dollars a month for requests"));
+}
+
+#[tokio::test]
 async fn the_scorecard_ends_with_one_line_that_has_each_part() {
     let folder = Folder::new();
     let arguments = "scorecard --parts headline,restart,emptied,tiny --scale 0.002 --nodes 2 \

@@ -5,6 +5,7 @@
 //! before a query and the other two after it gives bounds that hold at every instant in between.
 
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::ledger::{Fate, Ledger, Window};
@@ -21,26 +22,48 @@ const SCORE_TOLERANCE: f64 = 1e-5;
 const ROWS: usize = WORDS;
 const TOKENS: usize = WORDS + 1;
 
-struct Counts(Box<[AtomicU64]>);
+/// They take 160 KB, so only a namespace that is written gets them.
+#[derive(Default)]
+struct Counts(OnceLock<Box<[AtomicU64]>>);
 
 impl Counts {
-    fn new() -> Self {
-        Self((0..=TOKENS).map(|_| AtomicU64::new(0)).collect())
-    }
-
     fn add(&self, passages: &[Passage]) {
-        for Passage { length, distinct } in passages {
-            let words = distinct.iter().map(|word| (usize::from(*word), 1));
-            for (index, amount) in words.chain([(ROWS, 1), (TOKENS, *length)]) {
-                self.0[index].fetch_add(amount, Ordering::SeqCst);
-            }
+        for (index, amount) in passages.iter().flat_map(Passage::amounts) {
+            let counts = self.0.get_or_init(|| (0..=TOKENS).map(|_| AtomicU64::new(0)).collect());
+            counts[index].fetch_add(amount, Ordering::SeqCst);
         }
     }
 
     /// Those of all rows, of all tokens, and then of each of `words`.
     fn read(&self, words: &[Word]) -> Vec<f64> {
         let indexes = [ROWS, TOKENS].into_iter().chain(words.iter().map(|word| usize::from(*word)));
-        indexes.map(|index| self.0[index].load(Ordering::SeqCst) as f64).collect()
+        let count = |index: usize| self.0.get().map_or(0, |it| it[index].load(Ordering::SeqCst));
+        indexes.map(|index| count(index) as f64).collect()
+    }
+}
+
+/// The counts of the rows that were surely there at the start.
+#[derive(Default)]
+struct Initial {
+    rows: u64,
+    tokens: u64,
+    /// The words that any row holds, in order, and how many rows hold each.
+    words: Vec<Word>,
+    holding: Vec<u32>,
+}
+
+impl Initial {
+    fn new(counts: &[u64]) -> Self {
+        let held = (0..).zip(&counts[..WORDS]).filter(|(_, count)| **count > 0);
+        let (words, holding) = held.map(|(word, count): (Word, _)| (word, *count as u32)).unzip();
+        Self { rows: counts[ROWS], tokens: counts[TOKENS], words, holding }
+    }
+
+    /// The same as [`Counts::read`], for these rows and the `added` ones together.
+    fn read_with(&self, added: &Counts, words: &[Word]) -> Vec<f64> {
+        let holding = |word| self.words.binary_search(word).map_or(0, |it| self.holding[it].into());
+        let initial = [self.rows, self.tokens].into_iter().chain(words.iter().map(holding));
+        initial.zip(added.read(words)).map(|(initial, added)| initial as f64 + added).collect()
     }
 }
 
@@ -58,10 +81,18 @@ impl Passage {
         distinct.dedup();
         Self { length, distinct }
     }
+
+    /// The counts that it raises, and by how much.
+    fn amounts(&self) -> impl Iterator<Item = (usize, u64)> {
+        let words = self.distinct.iter().map(|word| (usize::from(*word), 1));
+        words.chain([(ROWS, 1), (TOKENS, self.length)])
+    }
 }
 
 /// Those of one namespace.
+#[derive(Default)]
 pub struct Statistics {
+    initial: Initial,
     perhaps_added: Counts,
     perhaps_removed: Counts,
     surely_added: Counts,
@@ -77,17 +108,18 @@ pub struct Before {
 impl Statistics {
     /// Those of the rows that `ledger` has at a moment when no write is being begun or settled.
     pub fn of(data: &Dataset, namespace: usize, ledger: &Ledger, now: Window) -> Self {
-        let [perhaps_added, perhaps_removed, surely_added, surely_removed] =
-            std::array::from_fn(|_| Counts::new());
+        let (perhaps_added, mut initial) = (Counts::default(), vec![0; TOKENS + 1]);
         for id in 0..ledger.id_limit() {
             let passage = |version| Passage::of(data, RowKey { namespace, id, version });
             let possible = Vec::from_iter(ledger.states(id, now).flatten().map(passage));
-            perhaps_added.add(&possible);
             if ledger.certain_state(id, now).is_some() {
-                surely_added.add(&possible);
+                let amounts = possible.iter().flat_map(Passage::amounts);
+                amounts.for_each(|(index, amount)| initial[index] += amount);
+            } else {
+                perhaps_added.add(&possible);
             }
         }
-        Self { perhaps_added, perhaps_removed, surely_added, surely_removed }
+        Self { initial: Initial::new(&initial), perhaps_added, ..Self::default() }
     }
 
     /// Call it before sending a write that replaces the `old` rows with the `new`.
@@ -107,7 +139,8 @@ impl Statistics {
     }
 
     pub fn before_query(&self, words: &[Word]) -> Before {
-        Before { added: self.surely_added.read(words), removed: self.surely_removed.read(words) }
+        let added = self.initial.read_with(&self.surely_added, words);
+        Before { added, removed: self.surely_removed.read(words) }
     }
 
     pub fn after_query(&self, words: &[Word], before: &Before) -> Scorer {
@@ -115,7 +148,7 @@ impl Statistics {
             Vec::from_iter(counts.iter().zip(taken).map(|(count, taken)| (count - taken).max(0.0)))
         };
         let least = less(before.added.clone(), &self.perhaps_removed.read(words));
-        let most = less(self.perhaps_added.read(words), &before.removed);
+        let most = less(self.initial.read_with(&self.perhaps_added, words), &before.removed);
         let formulas = [Formula::new(&least, &most), Formula::new(&most, &least)];
         Scorer { words: words.to_vec(), formulas }
     }

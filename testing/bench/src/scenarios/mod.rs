@@ -3,6 +3,7 @@
 mod archive;
 mod caches;
 mod capacity;
+mod casewise;
 mod churn;
 mod cold;
 mod faults;
@@ -39,6 +40,10 @@ pub enum Scenario {
     /// The headline at 768 dimensions, with a quarter of the rows and rates.
     #[value(name = "headline-768")]
     Headline768,
+    /// The headline's rates on 51 million 768-d rows with text, in namespaces of their true size. A third of the queries are hybrid.
+    Casewise,
+    /// The same load on the true number of namespaces, 60,000, which share 2 million rows.
+    CasewiseMany,
     /// A tenth of the headline's rates on namespaces of 130,000 768-d rows with text, with memory for a tenth.
     Matters,
     /// One 768-d namespace taking 4,000 batches and 2,000 queries a second.
@@ -128,6 +133,8 @@ impl Scenario {
         match self {
             Self::Headline | Self::Scorecard | Self::Hostile | Self::Merge => headline,
             Self::Headline768 => Plan { dimensions: 768, ..headline.scaled(0.25) },
+            Self::Casewise => casewise::Shape::TrueSizes.plan(),
+            Self::CasewiseMany => casewise::Shape::TrueNumber.plan(),
             Self::Matters => caches::matters::PLAN,
             Self::Hot768 => Plan { dimensions: 768, ..Plan::one_namespace(250_000) },
             Self::Writes => Plan { query_rate: 0.0, seconds: 30.0, ..Plan::one_namespace(10_000) },
@@ -180,6 +187,8 @@ impl Scenario {
             Self::BeyondOneNode => spread::beyond_one_node(session).await,
             Self::HundredMillion => spread::hundred_million(session).await,
             Self::BeyondMemory => caches::beyond_memory::play(session).await,
+            Self::Casewise => casewise::play(session, casewise::Shape::TrueSizes).await,
+            Self::CasewiseMany => casewise::play(session, casewise::Shape::TrueNumber).await,
             Self::Matters => caches::matters::play(session).await,
             Self::Turnover => caches::turnover::play(session).await,
             Self::SmallDisk => caches::small_disk::play(session).await,

@@ -22,7 +22,7 @@ const ROOMY_PURGE_DELAY_MS: u64 = 20_000;
 const LOADING_GRACE_MS: u64 = 3_000;
 const USUAL_GRACE_MS: u64 = 30_000;
 /// Longer than a namespace waits before its last merges, and than those take to write anything.
-const MERGES_ARE_OVER: Duration = Duration::from_secs(12);
+pub const MERGES_ARE_OVER: Duration = Duration::from_secs(12);
 const MAX_MERGING: Duration = Duration::from_secs(300);
 
 /// Caches are warm once queries have fetched nothing for this long.
@@ -101,7 +101,8 @@ impl Stage {
     }
 }
 
-async fn restart_with(
+/// Starts the nodes afresh with these caches, and any other process that is not running.
+pub async fn restart_with(
     cluster: &LocalCluster,
     memory_bytes: u64,
     disk_bytes: u64,
