@@ -171,7 +171,10 @@ impl Reading {
         let seconds = self.seconds_since(earlier);
         let generator = self.generator_cpu_seconds - earlier.generator_cpu_seconds;
         // The neighbour's threads are in this process.
-        run.note("generator cores", generator / seconds - run.figure(NEIGHBOUR_CORES).unwrap_or(0.0));
+        run.note(
+            "generator cores",
+            generator / seconds - run.figure(NEIGHBOUR_CORES).unwrap_or(0.0),
+        );
         let (Some(now), Some(then)) = (&self.cluster, &earlier.cluster) else { return };
         let cores = |now: &Group, then| Some(now.cpu_seconds_since(then)? / seconds);
         run.note("emulator cores", cores(&now.emulator, &then.emulator));

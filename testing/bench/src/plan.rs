@@ -144,7 +144,7 @@ impl Plan {
         let mut streams = vec![
             self.queries("hot queries", hot_rate, Popularity::only(0)),
             self.queries("other queries", other_rate, others()),
-self.hot_writes(),
+            self.hot_writes(),
             self.other_writes(others()),
         ];
         streams.retain(|stream| self.namespaces > 1 || stream.name.starts_with("hot"));
