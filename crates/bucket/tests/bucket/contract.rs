@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_bucket::doctor::{Check, Doctor};
 use freshet_bucket::{
-    Bucket, CloudStore, Created, MemoryStore, Precondition, Progress, Store, StoreError, Swapped,
-    parse_upload_note,
+    Bucket, CloudStore, Created, FolderStore, MemoryStore, Precondition, Progress, Store,
+    StoreError, Swapped, parse_upload_note,
 };
 use freshet_emulator::{Config, Emulator, Faults, Latency, Profile};
 use freshet_host::Host;
@@ -36,6 +36,12 @@ pub async fn emulator(data: &TempDir) -> (Emulator, ExternalBucket) {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_store_in_memory_keeps_the_contract() {
     keeps_the_contract(Arc::new(MemoryStore::new())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clusters_folder_keeps_the_contract() {
+    let data = TempDir::new().unwrap();
+    keeps_the_contract(Arc::new(FolderStore::for_cluster(data.path()).unwrap())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

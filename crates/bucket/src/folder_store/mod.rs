@@ -1,16 +1,19 @@
-//! A store in a folder, for backups. Each object is a file, and each slash in its key a folder.
+//! A store in a folder, for backups and for `freshet serve`. Each object is a file, and each slash in its key a folder.
 //!
-//! A PUT writes a *partial* file beside its target, syncs it, and renames it. One that a crash leaves is
-//! listed like any object, so that it can be deleted.
+//! A PUT writes a *partial* file beside its target, syncs it, and renames it. In an archive, one that a
+//! crash leaves is listed like any object, so that it can be deleted. A cluster's listing removes it.
 //!
 //! A name that is made or removed is durable only once its folder is synced. No call returns before that.
+//! Nor does a read, which could otherwise show what a loss of power then undoes.
 #![allow(clippy::disallowed_methods, reason = "real files are never used under simulation")]
 
+mod layout;
+
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,10 +21,16 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use md5::{Digest, Md5};
+use tempfile::NamedTempFile;
 
+use self::layout::Layout;
 use crate::{Listed, Object, Precondition, Store, StoreError, Tag};
 
 const PARTIAL_SUFFIX: &str = ".partial";
+
+/// A file has the first mode until its folder has been synced, which tells a reader whether it must do that.
+const UNSYNCED_MODE: u32 = 0o700;
+const SYNCED_MODE: u32 = 0o600;
 
 /// Each may cost a sync, and they share one time limit.
 const KEYS_PER_DELETION: usize = 64;
@@ -38,12 +47,25 @@ pub fn is_partial_file(key: &str) -> bool {
 /// Files that only their owner can read, under a folder that the first PUT creates.
 pub struct FolderStore {
     root: Arc<Path>,
+    layout: Layout,
 }
 
 impl FolderStore {
-    /// The store in `folder`.
+    /// The archive in `folder`.
     pub fn new(folder: &Path) -> io::Result<Self> {
-        Ok(Self { root: PathBuf::from_iter(std::path::absolute(folder)?.components()).into() })
+        let root = PathBuf::from_iter(std::path::absolute(folder)?.components()).into();
+        Ok(Self { root, layout: Layout::Archive })
+    }
+
+    /// The store of a running cluster, whose processes may all use it at once.
+    pub fn for_cluster(folder: &Path) -> io::Result<Self> {
+        // Its path is its name, which every process must agree on.
+        let real = unless_absent(folder.canonicalize())?;
+        Ok(Self { layout: Layout::Cluster, ..Self::new(real.as_deref().unwrap_or(folder))? })
+    }
+
+    fn path(&self, key: &str) -> PathBuf {
+        self.layout.path(&self.root, key)
     }
 
     /// Runs `work` on the root, on a thread that may block.
@@ -56,6 +78,10 @@ impl FolderStore {
         done.unwrap_or_else(|panic| Err(io::Error::other(panic))).map_err(|error| {
             let reason = format!("{}: {error}", self.root.display());
             match error.kind() {
+                // A cluster outlasts a full disk, and must not take a failed sync for a write that was never applied.
+                kind if self.layout == Layout::Cluster && kind != ErrorKind::InvalidFilename => {
+                    StoreError::Failed(reason)
+                }
                 ErrorKind::PermissionDenied
                 | ErrorKind::ReadOnlyFilesystem
                 | ErrorKind::NotADirectory
@@ -86,7 +112,11 @@ fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 fn read(path: &Path, range: Option<Range<u64>>) -> io::Result<Option<Object>> {
     let Some(file) = unless_absent(File::open(path))? else { return Ok(None) };
-    let bytes = file.metadata()?.len();
+    let metadata = file.metadata()?;
+    if metadata.permissions().mode() & UNSYNCED_MODE == UNSYNCED_MODE {
+        path.parent().map(sync_if_allowed).transpose()?;
+    }
+    let bytes = metadata.len();
     let Range { start, end } = range.clone().unwrap_or(0..bytes);
     let mut body = vec![0; end.min(bytes).saturating_sub(start) as usize];
     file.read_exact_at(&mut body, start)?;
@@ -132,12 +162,30 @@ fn sync_if_allowed(folder: &Path) -> io::Result<()> {
     })
 }
 
+/// It is locked for as long as its writer lives.
+fn create_partial(folder: &Path) -> io::Result<NamedTempFile> {
+    let mut builder = tempfile::Builder::new();
+    builder.suffix(PARTIAL_SUFFIX).permissions(Permissions::from_mode(UNSYNCED_MODE));
+    let partial = builder.tempfile_in(folder)?;
+    partial.as_file().lock()?;
+    Ok(partial)
+}
+
+/// A writer that had yet to lock it fails, and so stores nothing.
+fn remove_if_abandoned(partial: &Path) -> io::Result<()> {
+    match unless_absent(File::open(partial))? {
+        Some(file) if file.try_lock_shared().is_ok() => {
+            unless_absent(fs::remove_file(partial)).map(drop)
+        }
+        _ => Ok(()),
+    }
+}
+
 /// `None` if the precondition is false.
-fn write(root: &Path, key: &str, body: &[u8], when: &Precondition) -> io::Result<Option<Tag>> {
-    let path = root.join(key);
+fn write(root: &Path, path: &Path, body: &[u8], when: &Precondition) -> io::Result<Option<Tag>> {
     let folder = path.parent().unwrap_or(root);
     let holds = || {
-        io::Result::Ok(*when == Precondition::None || when.holds_for(read(&path, None)?.as_ref()))
+        io::Result::Ok(*when == Precondition::None || when.holds_for(read(path, None)?.as_ref()))
     };
     // The caller may count on the file that is in the way: it may be that of its own attempt, whose sync failed.
     let refuse = || sync_if_allowed(folder).map(|()| None);
@@ -146,7 +194,7 @@ fn write(root: &Path, key: &str, body: &[u8], when: &Precondition) -> io::Result
         return refuse();
     }
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    let mut partial = tempfile::Builder::new().suffix(PARTIAL_SUFFIX).tempfile_in(folder)?;
+    let mut partial = create_partial(folder)?;
     partial.write_all(body)?;
     partial.as_file().sync_all()?;
     // Another PUT may have created any of these, and not have synced it. They come first, so that no
@@ -154,20 +202,23 @@ fn write(root: &Path, key: &str, body: &[u8], when: &Precondition) -> io::Result
     if !matches!(when, Precondition::Matches(_)) {
         folder.ancestors().skip(1).try_for_each(sync_if_allowed)?;
     }
-    let turn = take_turn(folder, &path)?;
+    let turn = take_turn(folder, path)?;
     if !holds()? {
         drop(turn);
         return refuse();
     }
-    partial.persist(&path)?;
+    let file = partial.persist(path)?;
+    file.unlock()?;
     drop(turn);
     sync(folder)?;
+    // Where a file system has no modes, readers merely go on syncing.
+    let _ = file.set_permissions(Permissions::from_mode(SYNCED_MODE));
     Ok(Some(tag_of(body)))
 }
 
-fn remove(root: &Path, keys: &[String]) -> io::Result<()> {
+fn remove(root: &Path, paths: Vec<PathBuf>) -> io::Result<()> {
     let mut changed = BTreeSet::new();
-    for path in keys.iter().map(|key| root.join(key)) {
+    for path in paths {
         let folders = path.ancestors().skip(1).take_while(|folder| folder.starts_with(root));
         let _turn = unless_absent(take_turn(path.parent().unwrap_or(root), &path))?;
         unless_absent(fs::remove_file(&path))?;
@@ -180,6 +231,7 @@ fn remove(root: &Path, keys: &[String]) -> io::Result<()> {
 
 /// One page of a listing.
 struct Page {
+    layout: Layout,
     prefix: String,
     after: String,
     limit: usize,
@@ -189,10 +241,16 @@ struct Page {
 impl Page {
     /// Adds what lies under `folder`, which is empty or ends in a slash.
     fn fill(&mut self, root: &Path, folder: &str) -> io::Result<()> {
-        let mut keys = Vec::new();
-        for entry in unless_absent(fs::read_dir(root.join(folder)))?.into_iter().flatten() {
+        let (mut keys, path) = (Vec::new(), self.layout.path(root, folder));
+        for entry in unless_absent(fs::read_dir(&path))?.into_iter().flatten() {
             let entry = entry?;
             let Ok(name) = entry.file_name().into_string() else { continue };
+            let Some(name) = self.layout.part(&name) else {
+                if is_partial_file(&name) {
+                    remove_if_abandoned(&entry.path())?;
+                }
+                continue;
+            };
             let is_folder = entry.file_type()?.is_dir();
             let key = format!("{folder}{name}{}", if is_folder { "/" } else { "" });
             let holds = |other: &str| is_folder && other.starts_with(&key);
@@ -205,14 +263,14 @@ impl Page {
             }
         }
         // A command counts on what it lists, though one that was killed may not have synced that.
-        sync_if_allowed(&root.join(folder))?;
+        sync_if_allowed(&path)?;
         keys.sort_unstable();
         for key in keys {
             if self.listed.len() >= self.limit {
                 break;
             } else if key.ends_with('/') {
                 self.fill(root, &key)?;
-            } else if let Some(file) = unless_absent(fs::metadata(root.join(&key)))? {
+            } else if let Some(file) = unless_absent(fs::metadata(self.layout.path(root, &key)))? {
                 self.listed.push(Listed { key, bytes: file.len() });
             }
         }
@@ -235,18 +293,18 @@ impl Store for FolderStore {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, StoreError> {
-        let key = key.to_owned();
-        self.run(move |root| read(&root.join(key), range)).await
+        let path = self.path(key);
+        self.run(move |_| read(&path, range)).await
     }
 
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {
-        let key = key.to_owned();
-        self.run(move |root| write(root, &key, &body, &when)).await?.ok_or(StoreError::Refused)
+        let path = self.path(key);
+        self.run(move |root| write(root, &path, &body, &when)).await?.ok_or(StoreError::Refused)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let keys = keys.to_vec();
-        self.run(move |root| remove(root, &keys)).await
+        let paths = keys.iter().map(|key| self.path(key)).collect();
+        self.run(move |root| remove(root, paths)).await
     }
 
     async fn list(
@@ -257,102 +315,10 @@ impl Store for FolderStore {
     ) -> Result<Vec<Listed>, StoreError> {
         let folder = prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)].to_owned();
         let (prefix, after) = (prefix.into(), after.unwrap_or("").into());
-        let mut page = Page { prefix, after, limit, listed: Vec::new() };
+        let mut page = Page { layout: self.layout, prefix, after, limit, listed: Vec::new() };
         self.run(move |root| page.fill(root, &folder).map(|()| page.listed)).await
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::MemoryStore;
-
-    pub(super) static SYNCED: parking_lot::Mutex<BTreeSet<PathBuf>> =
-        parking_lot::Mutex::new(BTreeSet::new());
-
-    #[tokio::test]
-    async fn every_folder_in_which_a_name_is_made_or_removed_is_synced() {
-        let disk = tempfile::tempdir().unwrap();
-        let assert_synced = |folders: &[&str]| {
-            let ours = Vec::from_iter(SYNCED.lock().extract_if(.., |it| it.starts_with(&disk)));
-            assert!(folders.iter().all(|it| ours.contains(&disk.path().join(it))), "{ours:?}");
-        };
-        let files = FolderStore::new(&disk.path().join("new/root")).unwrap();
-        files.put("a/b/1", "rows".into(), Precondition::Absent).await.unwrap();
-        assert_synced(&["", "new", "new/root", "new/root/a", "new/root/a/b"]);
-        files.put("a/2", "rows".into(), Precondition::Absent).await.unwrap();
-        assert_synced(&["new/root/a"]);
-        files.delete(&["a/b/1".into()]).await.unwrap();
-        assert_synced(&["new/root/a"]);
-    }
-
-    #[tokio::test]
-    async fn a_put_that_finds_its_file_there_syncs_it() {
-        let folder = tempfile::tempdir().unwrap();
-        std::fs::write(folder.path().join("a"), "rows").unwrap();
-        let files = FolderStore::new(folder.path()).unwrap();
-        let put = files.put("a", "rows".into(), Precondition::Absent).await;
-        assert!(matches!(put, Err(StoreError::Refused)) && SYNCED.lock().contains(folder.path()));
-    }
-
-    #[tokio::test]
-    async fn a_file_that_a_folder_can_never_take_is_a_lasting_error() {
-        let folder = tempfile::tempdir().unwrap();
-        let files = FolderStore::new(folder.path()).unwrap();
-        let put = files.put(&"a".repeat(300), "rows".into(), Precondition::None).await;
-        assert!(matches!(put, Err(StoreError::Unacceptable(_))), "{put:?}");
-        for kind in [ErrorKind::FileTooLarge, ErrorKind::QuotaExceeded] {
-            let failed = files.run::<()>(move |_| Err(kind.into())).await;
-            assert!(matches!(failed, Err(StoreError::Unacceptable(_))), "{failed:?}");
-        }
-    }
-
-    /// NFS shows other machines only the locks on files.
-    #[tokio::test]
-    async fn a_file_that_another_machine_has_locked_is_neither_swapped_nor_deleted() {
-        let folder = tempfile::tempdir().unwrap();
-        let (files, keys) = (FolderStore::new(folder.path()).unwrap(), ["a".into()]);
-        let tag = files.put("a", "old".into(), Precondition::Absent).await.unwrap();
-        let other = File::open(folder.path().join("a")).unwrap();
-        other.lock().unwrap();
-        assert!(files.put("a", "new".into(), Precondition::Matches(tag)).await.is_err());
-        assert!(files.delete(&keys).await.is_err());
-    }
-
-    #[tokio::test]
-    async fn a_swap_of_a_large_file_that_has_changed_is_refused() {
-        let folder = tempfile::tempdir().unwrap();
-        let files = FolderStore::new(folder.path()).unwrap();
-        let put = |byte, when| files.put("a", vec![byte; 2 << 20].into(), when);
-        put(1, Precondition::Absent).await.unwrap();
-        let old = Precondition::Matches(files.get("a", None).await.unwrap().unwrap().tag);
-        put(2, old.clone()).await.unwrap();
-        assert!(matches!(put(3, old).await, Err(StoreError::Refused)));
-    }
-
-    #[tokio::test]
-    async fn a_folder_lists_reads_and_swaps_as_a_bucket_does() {
-        let folder = tempfile::tempdir().unwrap();
-        let (files, bucket) = (FolderStore::new(folder.path()).unwrap(), MemoryStore::new());
-        let keys = ["d/a/1", "d/a/2", "d/a.b/1", "d/a0/1", "d/a-/1", "e"].map(String::from);
-        for key in &keys {
-            files.put(key, key.clone().into(), Precondition::Absent).await.unwrap();
-            bucket.put(key, key.clone().into(), Precondition::Absent).await.unwrap();
-        }
-        for prefix in ["", "d/", "d/a", "d/a/", "x/"] {
-            for after in [None, Some("d/a"), Some("d/a/"), Some("d/a/1"), Some("d/a.b/1")] {
-                let expected = bucket.list(prefix, after, 3).await.unwrap();
-                assert_eq!(files.list(prefix, after, 3).await.unwrap(), expected);
-            }
-        }
-        assert_eq!(files.get("d/a/2", Some(2..99)).await.unwrap().unwrap().body, "a/2");
-
-        let old = Precondition::Matches(files.get("e", None).await.unwrap().unwrap().tag);
-        files.put("e", "new".into(), old.clone()).await.unwrap();
-        for when in [old, Precondition::Absent] {
-            assert!(matches!(files.put("e", "newer".into(), when).await, Err(StoreError::Refused)));
-        }
-        files.delete(&keys).await.unwrap();
-        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
-    }
-}
+mod tests;

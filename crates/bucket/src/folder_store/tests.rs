@@ -1,0 +1,119 @@
+use super::*;
+use crate::MemoryStore;
+
+pub(super) static SYNCED: parking_lot::Mutex<BTreeSet<PathBuf>> =
+    parking_lot::Mutex::new(BTreeSet::new());
+
+#[tokio::test]
+async fn every_folder_in_which_a_name_is_made_or_removed_is_synced() {
+    let disk = tempfile::tempdir().unwrap();
+    let assert_synced = |folders: &[&str]| {
+        let ours = Vec::from_iter(SYNCED.lock().extract_if(.., |it| it.starts_with(&disk)));
+        assert!(folders.iter().all(|it| ours.contains(&disk.path().join(it))), "{ours:?}");
+    };
+    let files = FolderStore::new(&disk.path().join("new/root")).unwrap();
+    files.put("a/b/1", "rows".into(), Precondition::Absent).await.unwrap();
+    assert_synced(&["", "new", "new/root", "new/root/a", "new/root/a/b"]);
+    files.put("a/2", "rows".into(), Precondition::Absent).await.unwrap();
+    assert_synced(&["new/root/a"]);
+    files.delete(&["a/b/1".into()]).await.unwrap();
+    assert_synced(&["new/root/a"]);
+}
+
+#[tokio::test]
+async fn a_put_that_finds_its_file_there_syncs_it() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("a"), "rows").unwrap();
+    let files = FolderStore::new(folder.path()).unwrap();
+    let put = files.put("a", "rows".into(), Precondition::Absent).await;
+    assert!(matches!(put, Err(StoreError::Refused)) && SYNCED.lock().contains(folder.path()));
+}
+
+#[tokio::test]
+async fn a_file_that_a_folder_can_never_take_is_a_lasting_error() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = FolderStore::new(folder.path()).unwrap();
+    let put = files.put(&"a".repeat(300), "rows".into(), Precondition::None).await;
+    assert!(matches!(put, Err(StoreError::Unacceptable(_))), "{put:?}");
+    for kind in [ErrorKind::FileTooLarge, ErrorKind::QuotaExceeded] {
+        let failed = files.run::<()>(move |_| Err(kind.into())).await;
+        assert!(matches!(failed, Err(StoreError::Unacceptable(_))), "{failed:?}");
+    }
+}
+
+/// NFS shows other machines only the locks on files.
+#[tokio::test]
+async fn a_file_that_another_machine_has_locked_is_neither_swapped_nor_deleted() {
+    let folder = tempfile::tempdir().unwrap();
+    let (files, keys) = (FolderStore::new(folder.path()).unwrap(), ["a".into()]);
+    let tag = files.put("a", "old".into(), Precondition::Absent).await.unwrap();
+    let other = File::open(folder.path().join("a")).unwrap();
+    other.lock().unwrap();
+    assert!(files.put("a", "new".into(), Precondition::Matches(tag)).await.is_err());
+    assert!(files.delete(&keys).await.is_err());
+}
+
+#[tokio::test]
+async fn a_swap_of_a_large_file_that_has_changed_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = FolderStore::new(folder.path()).unwrap();
+    let put = |byte, when| files.put("a", vec![byte; 2 << 20].into(), when);
+    put(1, Precondition::Absent).await.unwrap();
+    let old = Precondition::Matches(files.get("a", None).await.unwrap().unwrap().tag);
+    put(2, old.clone()).await.unwrap();
+    assert!(matches!(put(3, old).await, Err(StoreError::Refused)));
+}
+
+#[tokio::test]
+async fn a_folder_lists_reads_and_swaps_as_a_bucket_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let (files, bucket) = (FolderStore::new(folder.path()).unwrap(), MemoryStore::new());
+    let keys = ["d/a/1", "d/a/2", "d/a.b/1", "d/a0/1", "d/a-/1", "e"].map(String::from);
+    for key in &keys {
+        files.put(key, key.clone().into(), Precondition::Absent).await.unwrap();
+        bucket.put(key, key.clone().into(), Precondition::Absent).await.unwrap();
+    }
+    for prefix in ["", "d/", "d/a", "d/a/", "x/"] {
+        for after in [None, Some("d/a"), Some("d/a/"), Some("d/a/1"), Some("d/a.b/1")] {
+            let expected = bucket.list(prefix, after, 3).await.unwrap();
+            assert_eq!(files.list(prefix, after, 3).await.unwrap(), expected);
+        }
+    }
+    assert_eq!(files.get("d/a/2", Some(2..99)).await.unwrap().unwrap().body, "a/2");
+
+    let old = Precondition::Matches(files.get("e", None).await.unwrap().unwrap().tag);
+    files.put("e", "new".into(), old.clone()).await.unwrap();
+    for when in [old, Precondition::Absent] {
+        assert!(matches!(files.put("e", "newer".into(), when).await, Err(StoreError::Refused)));
+    }
+    files.delete(&keys).await.unwrap();
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_file_whose_writer_died_before_the_last_sync_is_synced_before_it_is_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = FolderStore::for_cluster(folder.path()).unwrap();
+    let was_synced_by_a_read = async || {
+        SYNCED.lock().remove(folder.path());
+        files.get("a", None).await.unwrap().unwrap();
+        SYNCED.lock().contains(folder.path())
+    };
+    files.put("a", "rows".into(), Precondition::Absent).await.unwrap();
+    assert!(!was_synced_by_a_read().await);
+    let mut partial = create_partial(folder.path()).unwrap();
+    partial.write_all(b"newer rows").unwrap();
+    partial.persist(folder.path().join("a")).unwrap();
+    assert!(was_synced_by_a_read().await);
+}
+
+#[tokio::test]
+async fn a_clusters_listing_hides_partial_files_and_removes_those_of_dead_writers() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = FolderStore::for_cluster(folder.path()).unwrap();
+    let [(_writer, live), (dead_writer, dead)] =
+        [(); 2].map(|()| create_partial(folder.path()).unwrap().keep().unwrap());
+    dead_writer.unlock().unwrap();
+    assert_eq!(files.list("", None, 9).await.unwrap(), []);
+    assert!(live.exists() && !dead.exists());
+}
