@@ -140,6 +140,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Other stores, and how to tell a safe one](stores.md)
 - [What a start checks of the store](checks-at-start.md)
 - [Import, export and verify](tools.md)
+- [One process, and a release](serve.md)
 - [Reading the files that people have](reading-files.md)
 - [Moving many namespaces](moving-namespaces.md)
 - [The bucket emulator and the local cluster](emulator.md)
@@ -163,6 +164,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Missed targets and unexplained failures](missed-targets.md)
 - [Pricing the reference deployment](reference-deployment.md)
 - [The load generator](load-generator.md)
+- [A benchmark of the reference load](casewise-benchmark.md)
 - [Measuring recall](measuring-recall.md)
 - [Recall on classes of data that the index had not seen](unseen-classes.md)
 - [Measuring data that does not fit in memory](measuring-caches.md)

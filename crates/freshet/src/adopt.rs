@@ -1,7 +1,7 @@
 //! `freshet adopt`: makes a copy of a cluster's objects into a cluster of its own, or replaces a lost roster.
 
 use anyhow::{Context, Result, bail};
-use freshet_bucket::{Bucket, CloudStore};
+use freshet_bucket::Bucket;
 use freshet_cluster::{Adoption, HEADS_PREFIX, RosterVersion};
 use freshet_format::DecodeError;
 use freshet_format::envelope::Stored;
@@ -17,7 +17,7 @@ const CONCURRENT_READS: usize = 64;
 /// The flags of `freshet adopt`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The copy: s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
+    /// The copy: s3://bucket, az://container or gs://bucket, with or without a /prefix, or a ./folder. The usual
     /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     // Not read from FRESHET_BUCKET, which is likely to name the original.
     #[arg(long, value_name = "URL")]
@@ -35,17 +35,21 @@ pub struct Arguments {
 
 /// Rewrites the copy's roster, and nothing else.
 pub fn run(Arguments { bucket: url, force }: Arguments) -> Result<()> {
-    tokio::runtime::Runtime::new()?.block_on(async {
-        let host = Host::system(1);
-        let bucket = Bucket::new(host.clone(), CloudStore::from_env(&url)?);
-        let peers = Peers::new(host.clone(), NetworkThreads::start(2)?);
-        let found = read_heads(&bucket).await.with_context(|| format!("cannot adopt {url}"))?;
-        let adoption = Adoption { force, features: features::ALL, ..found };
-        let adopting = freshet_cluster::adopt(&host, &bucket, &peers, adoption).await;
-        adopting.with_context(|| format!("cannot adopt {url}"))?;
-        println!("{url} is now a cluster of its own. Start its nodes and indexers.");
-        Ok(())
-    })
+    tokio::runtime::Runtime::new()?.block_on(adopt(&url, force))?;
+    println!("{url} is now a cluster of its own. Start its nodes and indexers.");
+    Ok(())
+}
+
+/// The same on a runtime.
+pub async fn adopt(url: &str, force: bool) -> Result<()> {
+    let host = Host::system(1);
+    let bucket = Bucket::new(host.clone(), crate::store::open(url)?);
+    let peers = Peers::new(host.clone(), NetworkThreads::start(2)?);
+    let found = read_heads(&bucket).await.with_context(|| format!("cannot adopt {url}"))?;
+    let adoption = Adoption { force, features: features::ALL, ..found };
+    let adopting = freshet_cluster::adopt(&host, &bucket, &peers, adoption).await;
+    adopting.with_context(|| format!("cannot adopt {url}"))?;
+    Ok(())
 }
 
 /// The roster may be from long before the heads, or from before an earlier adoption, so only they can say how far

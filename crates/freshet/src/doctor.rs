@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use freshet_bucket::Bucket;
 use freshet_bucket::doctor::{Check, Doctor, Finding, Timing};
-use freshet_bucket::{Bucket, CloudStore};
 use freshet_host::Host;
 
 use crate::process;
@@ -12,7 +12,7 @@ use crate::process;
 /// The flags of `freshet doctor`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
+    /// s3://bucket, az://container or gs://bucket, with or without a /prefix, or a ./folder. The usual
     /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
     bucket: String,
@@ -27,7 +27,7 @@ pub struct Arguments {
 /// Prints a report. It is an error unless the store passes every check.
 pub fn run(Arguments { bucket: url, rounds, clients }: Arguments) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
-        let bucket = Bucket::new(Host::system(1), CloudStore::from_env(&url)?);
+        let bucket = Bucket::new(Host::system(1), crate::store::open(&url)?);
         let doctor = Doctor::new(bucket, rounds as usize, clients.into());
         println!("Testing {url}, with {clients} clients on each key\n");
         let findings = tokio::select! {

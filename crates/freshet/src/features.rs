@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use freshet_bucket::{Bucket, CloudStore};
+use freshet_bucket::Bucket;
 use freshet_cluster::{Roster, read_roster, turn_on};
 use freshet_host::Host;
 use freshet_storage::features::{ALL, up_to};
@@ -11,7 +11,7 @@ use freshet_storage::features::{ALL, up_to};
 /// The flags of `freshet features`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
+    /// s3://bucket, az://container or gs://bucket, with or without a /prefix, or a ./folder. The usual
     /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
     bucket: String,
@@ -28,7 +28,7 @@ pub struct Arguments {
 pub fn run(Arguments { bucket: url, enable }: Arguments) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let host = Host::system(1);
-        let bucket = Bucket::new(host.clone(), CloudStore::from_env(&url)?);
+        let bucket = Bucket::new(host.clone(), crate::store::open(&url)?);
         if let Some(name) = enable {
             let feature = ALL.iter().find(|feature| feature.name == name);
             let feature = feature.with_context(|| format!("this build has no feature `{name}`"))?;

@@ -1,7 +1,7 @@
 //! `freshet fence`: declares that lost nodes have ended, so that others may take their namespaces.
 
 use anyhow::{Context, Result, bail};
-use freshet_bucket::{Bucket, CloudStore};
+use freshet_bucket::Bucket;
 use freshet_cluster::{Incarnation, Roster, read_roster, record_ends};
 use freshet_host::Host;
 
@@ -12,7 +12,7 @@ pub struct Arguments {
     /// run again: one that is only frozen could wake and answer from old state.
     #[arg(required = true, value_name = "NAME")]
     names: Vec<String>,
-    /// s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
+    /// s3://bucket, az://container or gs://bucket, with or without a /prefix, or a ./folder. The usual
     /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
     bucket: String,
@@ -22,7 +22,7 @@ pub struct Arguments {
 pub fn run(Arguments { names, bucket: url }: Arguments) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let host = Host::system(1);
-        let bucket = Bucket::new(host.clone(), CloudStore::from_env(&url)?);
+        let bucket = Bucket::new(host.clone(), crate::store::open(&url)?);
         let (roster, _) = read_roster(&bucket).await.with_context(|| format!("reading {url}"))?;
         let lost = names.iter().map(|name| find(&roster, name)).collect::<Result<Vec<_>>>()?;
         if lost.iter().any(|processes| !processes.is_empty()) {

@@ -18,6 +18,7 @@ mod keys;
 mod process;
 mod records;
 mod serve;
+mod store;
 mod units;
 mod verify;
 
@@ -43,6 +44,8 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a whole database in one process, on a folder or a bucket.
+    Serve(serve::ServeArguments),
     /// Run a whole cluster on this machine.
     #[cfg(feature = "dev")]
     Dev(dev::Arguments),
@@ -104,6 +107,7 @@ fn main() -> anyhow::Result<()> {
         Command::Emulator(arguments) => emulator::run(arguments),
         #[cfg(feature = "bench")]
         Command::Bench(arguments) => freshet_bench::run(*arguments, serve::default_cache_memory()),
+        Command::Serve(arguments) => serve::run_combined(arguments),
         Command::Node(arguments) => serve::run_node(arguments),
         Command::Indexer(arguments) => serve::run_indexer(arguments),
         Command::Import(arguments) => freshet_tools::import::run(arguments),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::Write;
 
 use anyhow::{Context, Result, ensure};
-use freshet_bucket::{Bucket, CloudStore, Listed};
+use freshet_bucket::{Bucket, Listed};
 use freshet_cluster::{Incarnation, read_roster};
 use freshet_host::Host;
 use freshet_model::{Error, Name};
@@ -21,7 +21,7 @@ pub struct Arguments {
     /// The namespaces to check [default: all].
     #[arg(value_parser = Name::new)]
     namespaces: Vec<Name>,
-    /// s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
+    /// s3://bucket, az://container or gs://bucket, with or without a /prefix, or a ./folder. The usual
     /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL", required_unless_present = "backup")]
     bucket: Option<String>,
@@ -54,7 +54,7 @@ async fn verify(arguments: Arguments) -> Result<()> {
     }
     let url = url.context("give --bucket or --backup")?;
     let host = Host::system(process::cores());
-    let bucket = Bucket::new(host.clone(), CloudStore::from_env(&url)?);
+    let bucket = Bucket::new(host.clone(), crate::store::open(&url)?);
     let (bar, is_alone) = (freshet_tools::progress::bar("verifying"), namespaces.len() == 1);
     let progress = |done_bytes, total_bytes| {
         if is_alone {

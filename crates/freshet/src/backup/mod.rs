@@ -75,7 +75,7 @@ impl From<Chosen> for Selection {
 /// The flags of the commands that move a cluster's data.
 #[derive(clap::Args)]
 struct Moving {
-    /// The cluster: s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
+    /// The cluster: s3://bucket, az://container or gs://bucket, with or without a /prefix, or a ./folder. The usual
     /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
     bucket: String,
@@ -91,7 +91,7 @@ struct Moving {
 
 impl Moving {
     fn open(&self, host: &Host) -> Result<(Bucket, Transfers)> {
-        let bucket = Bucket::new(host.clone(), CloudStore::from_env(&self.bucket)?);
+        let bucket = Bucket::new(host.clone(), crate::store::open(&self.bucket)?);
         Ok((bucket, transfers(host, self.memory)))
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use flate2::read::GzDecoder;
-use freshet_bucket::{Bucket, CloudStore};
+use freshet_bucket::Bucket;
 use freshet_cluster::read_roster;
 use freshet_host::Host;
 use freshet_storage::list::PAGE_KEYS;
@@ -21,7 +21,7 @@ const CONCURRENT_READS: usize = 64;
 /// The flags that say whose records to read, and from when.
 #[derive(clap::Args)]
 struct Source {
-    /// s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
+    /// s3://bucket, az://container or gs://bucket, with or without a /prefix, or a ./folder. The usual
     /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
     bucket: String,
@@ -55,7 +55,7 @@ impl Source {
         mut take: impl FnMut(i64, &str) -> Result<()>,
     ) -> Result<()> {
         tokio::runtime::Runtime::new()?.block_on(async {
-            let bucket = &Bucket::new(Host::system(1), CloudStore::from_env(&self.bucket)?);
+            let bucket = &Bucket::new(Host::system(1), crate::store::open(&self.bucket)?);
             // A mistyped prefix would otherwise look like a cluster that nobody has used.
             read_roster(bucket).await.with_context(|| format!("reading {}", self.bucket))?;
             let mut after = paths::records(folder, (period.start - 1).max(0), u64::MAX);

@@ -1,5 +1,6 @@
 //! `freshet indexer`: builds and merges segments for the nodes.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -22,10 +23,10 @@ const WEIGHT: u32 = 100;
 #[derive(clap::Args)]
 pub struct IndexerArguments {
     #[command(flatten)]
-    member: MemberArguments,
+    pub(super) member: MemberArguments,
     /// The most memory to use. Larger merges are split to fit [default: a quarter of the machine's memory].
     #[arg(long, env = "FRESHET_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
-    memory: Option<u64>,
+    pub(super) memory: Option<u64>,
 }
 
 /// Serves until SIGTERM or Ctrl-C, then leaves the cluster.
@@ -40,26 +41,38 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
     });
     // Every other thread inherits this, so an indexer gives way to a node on the same machine.
     process::lower_thread_priority();
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(arguments.member.threads())
-        .thread_name(|_| "background".into())
-        .start_handler(|_| process::lower_thread_priority())
-        .build_global()?;
+    start_build_threads(arguments.member.threads())?;
+    crate::allocator::suit(arguments.memory_bytes());
     let workers = arguments.member.threads().clamp(2, MAX_TASK_THREADS);
     arguments.clone().member.run(workers, Settings::default().drain_limit, async move |stop| {
         send_runtime.send(Handle::current())?;
         let threads = starter.join().expect("starting threads does not panic")?;
-        if let Some((server, indexer)) = stop.or(arguments.start(threads)).await? {
+        if let Some((server, indexer)) = stop.or(arguments.start(threads, None)).await? {
             server.run_indexer(indexer, stop.asked()).await;
         }
         Ok(())
     })
 }
 
+/// The threads that cluster and quantise vectors, which give way to all others.
+pub(super) fn start_build_threads(threads: usize) -> Result<()> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+    let pool = pool.thread_name(|_| "background".into());
+    Ok(pool.start_handler(|_| process::lower_thread_priority()).build_global()?)
+}
+
 impl IndexerArguments {
-    async fn start(&self, threads: NetworkThreads) -> Result<(Server, IndexerNode)> {
-        let memory_bytes = self.memory.unwrap_or_else(|| process::memory_bytes() / 4);
-        crate::allocator::suit(memory_bytes);
+    fn memory_bytes(&self) -> u64 {
+        self.memory.unwrap_or_else(|| process::memory_bytes() / 4)
+    }
+
+    /// Its lock on `folder` is evidence for later processes.
+    pub(super) async fn start(
+        &self,
+        threads: NetworkThreads,
+        folder: Option<&Path>,
+    ) -> Result<(Server, IndexerNode)> {
+        let memory_bytes = self.memory_bytes();
         let Member { host, bucket, server, threads, config, .. } =
             self.member.prepare(Role::Indexer, WEIGHT, memory_bytes, threads).await?;
         host.detach(vital::task(
@@ -67,7 +80,7 @@ impl IndexerArguments {
             spare_cores::keep_some_idle(host.clone(), self.member.threads()),
         ));
         // It takes no sponsors, but is one, and gives and leaves evidence.
-        let config = ClusterConfig { sponsors: self.member.sponsors.settings(None), ..config };
+        let config = ClusterConfig { sponsors: self.member.sponsors.settings(folder), ..config };
         let transport = Arc::new(Peers::new(host.clone(), threads));
         Ok((server, IndexerNode::start(host, bucket, transport, config, memory_bytes).await?))
     }

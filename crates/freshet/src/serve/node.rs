@@ -16,7 +16,7 @@ use freshet_storage::retention::kept_versions;
 
 use super::audit::AuditArguments;
 use super::budget::{Budget, check_size, default_cache_bytes};
-use super::{Member, MemberArguments};
+use super::{Member, MemberArguments, Stop};
 use crate::{allocator, process, units};
 
 /// Those threads talk to the bucket, and run the tasks of the lease and of namespaces.
@@ -26,7 +26,7 @@ const CORES_FOR_A_TASK_THREAD: usize = 4;
 #[derive(clap::Args)]
 pub struct NodeArguments {
     #[command(flatten)]
-    member: MemberArguments,
+    pub(super) member: MemberArguments,
     /// A folder for the disk cache, which may be lost at any time. Without it, only memory is used.
     // The disk serves data that does not fit in memory: with memory for a tenth of it, a query's
     // p50 was 1.8 ms, before queries waited for the roster. The gain over having no disk was not
@@ -34,24 +34,24 @@ pub struct NodeArguments {
     // sets one. Turn it on when the data in use outgrows the memory cache. See
     // journal/cache-disk.md.
     #[arg(long, env = "FRESHET_CACHE_DIR", value_name = "DIR")]
-    cache_dir: Option<PathBuf>,
+    pub(super) cache_dir: Option<PathBuf>,
     /// The most memory to use. Requests and unindexed writes get what the cache leaves, and are
     /// refused beyond that [default: the limit of the process's control group, or the machine's memory].
     #[arg(long, env = "FRESHET_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
-    memory: Option<u64>,
+    pub(super) memory: Option<u64>,
     /// The size of the memory cache [default: a quarter of --memory].
     #[arg(long, env = "FRESHET_CACHE_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
     cache_memory: Option<u64>,
     /// The size of the disk cache [default: nine tenths of the room on its disk].
     #[arg(long, env = "FRESHET_CACHE_DISK", value_name = "BYTES", value_parser = units::bytes)]
-    cache_disk: Option<u64>,
+    pub(super) cache_disk: Option<u64>,
     /// How the disk cache is read. If the system refuses one way, the next is used.
     #[arg(long, env = "FRESHET_CACHE_IO", value_name = "MODE", default_value = "io-uring")]
     cache_io: CacheIo,
     /// Divides the default cache sizes among this many nodes, and leaves more of the disk for
     /// the emulated bucket that such nodes usually share it with.
     #[arg(long, env = "FRESHET_NODES_ON_MACHINE", value_name = "N")]
-    nodes_on_machine: Option<NonZeroU64>,
+    pub(super) nodes_on_machine: Option<NonZeroU64>,
     /// Unindexed bytes in a namespace beyond which its writes are refused.
     #[arg(long, env = "FRESHET_BACKLOG_LIMIT", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Settings::default().backlog_limit_bytes)]
@@ -76,7 +76,7 @@ pub struct NodeArguments {
     /// How long a stopping node may take to move its namespaces. It exits 30 s later at most.
     #[arg(long, env = "FRESHET_DRAIN_LIMIT", value_name = "DURATION", value_parser = units::duration)]
     #[arg(default_value = units::duration_text(Settings::default().drain_limit))]
-    drain_limit: Duration,
+    pub(super) drain_limit: Duration,
     /// The most namespaces to have open. Past seven eighths of it, the least recently used are released.
     #[arg(long, env = "FRESHET_MAX_OPEN_NAMESPACES")]
     #[arg(default_value_t = Settings::default().max_open_namespaces)]
@@ -138,22 +138,38 @@ const LAST_REPLIES_MARGIN: Duration = Duration::from_secs(10);
 
 /// Serves until SIGTERM or Ctrl-C, then hands every namespace over and leaves.
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
-    // Before any thread starts, since each reads the options once. A smaller cache than usual only leaves more room.
-    allocator::suit(arguments.usual_cache_bytes().max(arguments.cache_memory.unwrap_or(0)));
+    arguments.suit_allocator();
     let arguments = Arc::new(arguments);
-    let task_threads = arguments.member.threads().div_ceil(CORES_FOR_A_TASK_THREAD).max(2);
-    arguments.clone().member.run(task_threads, arguments.drain_limit, async move |stop| {
-        let Some((server, node, cache)) = stop.or(arguments.start()).await? else { return Ok(()) };
-        server
-            .run_node(node, stop.asked(), arguments.drain_limit.saturating_add(LAST_REPLIES_MARGIN))
-            .await;
-        cache.close().await;
-        Ok(())
-    })
+    arguments.clone().member.run(
+        arguments.task_threads(),
+        arguments.drain_limit,
+        async move |stop| {
+            if let Some(started) = stop.or(arguments.start()).await? {
+                arguments.serve(started, &stop).await;
+            }
+            Ok(())
+        },
+    )
 }
 
 impl NodeArguments {
-    async fn start(&self) -> Result<(Server, Node, Cache)> {
+    /// Call it before any thread starts, since each reads the options once.
+    pub(super) fn suit_allocator(&self) {
+        // A smaller cache than usual only leaves more room.
+        allocator::suit(self.usual_cache_bytes().max(self.cache_memory.unwrap_or(0)));
+    }
+
+    pub(super) fn task_threads(&self) -> usize {
+        self.member.threads().div_ceil(CORES_FOR_A_TASK_THREAD).max(2)
+    }
+
+    pub(super) async fn serve(&self, (server, node, cache): (Server, Node, Cache), stop: &Stop) {
+        let patience = self.drain_limit.saturating_add(LAST_REPLIES_MARGIN);
+        server.run_node(node, stop.asked(), patience).await;
+        cache.close().await;
+    }
+
+    pub(super) async fn start(&self) -> Result<(Server, Node, Cache)> {
         let memory_bytes = self.memory_bytes();
         check_size(memory_bytes)?;
         self.audit.prepare()?;
@@ -197,7 +213,7 @@ impl NodeArguments {
         Ok((server, node, cache))
     }
 
-    fn memory_bytes(&self) -> u64 {
+    pub(super) fn memory_bytes(&self) -> u64 {
         self.memory.unwrap_or_else(process::memory_bytes)
     }
 

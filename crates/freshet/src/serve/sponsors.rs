@@ -14,7 +14,7 @@ const USUAL_SPONSORS: u8 = 3;
 /// Each further one is one more whose word a takeover needs.
 const MAX_SPONSORS: i64 = 5;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub(super) struct SponsorArguments {
     /// Promise that this process starts only when every earlier one of its name has ended, as under
     /// systemd or in a StatefulSet. A node then takes sponsors.

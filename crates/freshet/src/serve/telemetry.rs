@@ -44,7 +44,7 @@ enum Format {
     Json,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Logging {
     /// What to log: a level, or a filter. `info,freshet_server=debug` adds a line for each request.
     #[arg(long, env = "FRESHET_LOG", value_name = "FILTER", default_value = "info")]

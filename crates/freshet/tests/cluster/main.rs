@@ -49,6 +49,7 @@ mod refused_keys;
 mod repairs;
 mod revocation;
 mod revoked_resends;
+mod serve_command;
 mod server;
 mod serving;
 mod settings;

@@ -1,0 +1,176 @@
+//! `freshet serve`: one process on a folder or a bucket, which others may join.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use freshet_emulator::{Config, Emulator, Faults, Latency, Profile};
+use freshet_local::Client;
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+use crate::fixture::{BINARY, Folder, settled, until, until_true};
+
+struct Running {
+    child: Child,
+    url: String,
+    client: Client,
+}
+
+/// It runs in `folder`, and logs there.
+fn command(folder: &Path, arguments: &str) -> Command {
+    std::fs::create_dir_all(folder.join("logs")).unwrap();
+    let log = std::fs::File::options().append(true).create(true).open(folder.join("logs/all.log"));
+    let mut command = Command::new(BINARY);
+    command.current_dir(folder).args(arguments.split(' '));
+    command.args(["--listen=127.0.0.1:0", "--threads=2"]).env_clear();
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log.unwrap()).kill_on_drop(true);
+    command
+}
+
+/// Waits for the line that gives the URL after `label`.
+async fn start(command: &mut Command, label: &str, key_file: &Path) -> Running {
+    let mut child = command.spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    loop {
+        let line = lines.next_line().await.unwrap().expect("it ended before it was ready");
+        if let Some(url) = line.strip_prefix(label) {
+            let bearer = format!("Bearer {}", std::fs::read_to_string(key_file).unwrap().trim());
+            let client = Client::new(url).with_header("authorization", &bearer);
+            return Running { child, url: url.into(), client: client.confirming_repeats() };
+        }
+    }
+}
+
+async fn serve(folder: &Path, data: &str) -> Running {
+    let mut command = command(folder, &format!("serve --data {data} --stop-with-stdin"));
+    start(&mut command, "ready at ", &folder.join(data).join("api-key")).await
+}
+
+impl Running {
+    async fn stop(mut self) {
+        drop(self.child.stdin.take());
+        assert!(self.child.wait().await.unwrap().success());
+    }
+
+    async fn write(&self, namespace: &str, id: u64) {
+        settled(async || self.client.write(namespace, &row(id)).await).await.ok().unwrap();
+    }
+
+    async fn ids(&self, namespace: &str) -> Vec<u64> {
+        let query = json!({"rank_by": ["id", "asc"], "top_k": 10_000});
+        let reply = settled(async || self.client.query(namespace, &query).await).await;
+        let rows = reply.ok().unwrap()["rows"].as_array().unwrap().clone();
+        rows.iter().map(|row| row["id"].as_u64().unwrap()).collect()
+    }
+
+    async fn await_indexing(&self, namespace: &str) {
+        until_true("it is indexed", async || {
+            let metadata = self.client.metadata(namespace).await.unwrap().ok().unwrap();
+            metadata["index"]["status"] == "up-to-date"
+        })
+        .await;
+    }
+}
+
+fn row(id: u64) -> Value {
+    json!({"distance_metric": "cosine_distance", "upsert_rows": [{"id": id, "vector": [1, id]}]})
+}
+
+#[tokio::test]
+async fn every_acknowledged_write_survives_kills_in_the_midst_of_writing() {
+    let (folder, next_id) = (Folder::new(), AtomicU64::new(0));
+    let mut acknowledged = Vec::new();
+    for _ in 0..3 {
+        let Running { mut child, client, .. } = serve(folder.0.path(), "data").await;
+        let count = AtomicU64::new(0);
+        let write_until_killed = async |_| {
+            let mut ids = Vec::new();
+            loop {
+                let id = next_id.fetch_add(1, Relaxed);
+                let Ok(reply) = client.write("cases", &row(id)).await else { return ids };
+                if reply.status == 200 {
+                    ids.push(id);
+                    count.fetch_add(1, Relaxed);
+                }
+            }
+        };
+        let kill = async {
+            until_true("writes are acknowledged", async || count.load(Relaxed) >= 100).await;
+            child.kill().await.unwrap();
+        };
+        acknowledged
+            .extend(tokio::join!(join_all((0..8).map(write_until_killed)), kill).0.concat());
+    }
+    let server = serve(folder.0.path(), "data").await;
+    let found = server.ids("cases").await;
+    assert!(acknowledged.iter().all(|id| found.contains(id)), "{acknowledged:?} {found:?}");
+    server.await_indexing("cases").await;
+    assert_eq!(server.ids("cases").await, found);
+    server.stop().await;
+}
+
+#[tokio::test]
+async fn a_folder_is_for_one_server_at_a_time_and_can_be_moved() {
+    let folder = Folder::new();
+    let folder = folder.0.path();
+    let mut server = serve(folder, "old").await;
+    server.write("Cases", 1).await;
+    server.write("cases", 2).await;
+    let stranger = Client::new(&server.url).with_header("authorization", "Bearer guess");
+    assert_eq!(stranger.metadata("cases").await.unwrap().status, 401);
+    let second = command(folder, "serve --data old").stderr(Stdio::piped()).output().await.unwrap();
+    assert!(String::from_utf8_lossy(&second.stderr).contains("another `freshet serve`"));
+
+    server.child.kill().await.unwrap();
+    std::fs::rename(folder.join("old"), folder.join("new")).unwrap();
+    let server = serve(folder, "new").await;
+    assert_eq!([server.ids("Cases").await, server.ids("cases").await], [[1], [2]]);
+    server.stop().await;
+}
+
+#[tokio::test]
+async fn a_node_joins_its_folder_and_carries_on_without_it() {
+    let folder = Folder::new();
+    let (folder, key_file) = (folder.0.path(), folder.0.path().join("data/api-key"));
+    let server = serve(folder, "data").await;
+    server.write("cases", 1).await;
+    let mut node = command(folder, "node --bucket ./data/store");
+    node.env("FRESHET_ADMIN_KEY", std::fs::read_to_string(&key_file).unwrap());
+    let node = start(&mut node, "listening on ", &key_file).await;
+    node.write("cases", 2).await;
+    assert_eq!(server.ids("cases").await, [1, 2]);
+    server.stop().await;
+    node.write("cases", 3).await;
+    assert_eq!(node.ids("cases").await, [1, 2, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_a_bucket_warm_queries_ask_it_nothing() {
+    const QUERIES: u64 = 500;
+    let folder = Folder::new();
+    let folder = folder.0.path();
+    let emulator = Emulator::start(Config::new(folder.join("bucket"))).await.unwrap();
+    let mut command = command(folder, "serve --bucket s3://bucket --create-cluster");
+    command
+        .env("AWS_ENDPOINT_URL", emulator.url())
+        .env("AWS_METADATA_ENDPOINT", "http://127.0.0.1:9");
+    command.envs([("AWS_ACCESS_KEY_ID", "tests"), ("AWS_SECRET_ACCESS_KEY", "any")]);
+    let server = start(&mut command, "ready at ", &folder.join("freshet-data/api-key")).await;
+    server.write("cases", 1).await;
+    server.await_indexing("cases").await;
+    let all = Profile { latency: Some(Latency::REFERENCE), ..Profile::default() };
+    emulator.set_faults(Faults { all, ..Faults::default() });
+    // One after the other, so each that waited for the bucket would make a request of its own.
+    until("queries outnumber the reads", async || {
+        let before = emulator.stats().all.total.get;
+        for _ in 0..QUERIES {
+            assert_eq!(server.ids("cases").await, [1]);
+        }
+        (emulator.stats().all.total.get - before < QUERIES / 2).then_some(())
+    })
+    .await;
+    assert!(!folder.join("freshet-data/store").exists());
+}

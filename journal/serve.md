@@ -1,0 +1,49 @@
+# One process, and a release
+
+## The problem
+
+A newcomer needed Rust and 35 minutes of CPU, and then got `freshet dev`: five processes and an emulated S3, which nobody would keep data in. From `pip install`, LanceDB
+reached a first query in 35 s.
+
+## A node and an indexer as two members
+
+| Option | Why it lost, or won |
+|---|---|
+| The node runs indexing jobs itself | A second path for jobs, and a member of a third kind once the cluster grows |
+| `freshet dev` with one node | It needs the emulator, which the image does not link, and supervises three processes |
+| **Both join as ordinary members, over loopback** | No rule of the cluster changes. The indexer is the node's sponsor, so a warm query reads no store |
+
+They end together, which is the case that needs evidence of an end. The lock of a cache folder was such evidence already, and holds after a reboot and in a new container.
+So each locks a folder under `--data`, and nothing is promised about names.
+
+The first version started the indexer before the node was answering. The indexer's first contact with the node then waited for its timeout, and every start took 2.5 s.
+
+## The folder store
+
+Backups had a store in a folder, with syncs and with conditional writes under `flock`. Reading it as a cluster's store showed four gaps:
+
+| Gap | Fix |
+|---|---|
+| A reader could see a file between its rename and its folder's sync. A successor could then serve an entry that a loss of power removes | A file has the mode 700 until that sync, and a reader that sees this syncs first |
+| Listings showed files that were still being written | They are hidden, and a listing removes those whose writer's lock is gone |
+| `Cases` and `cases` are two namespaces, and on macOS one folder | Such a name is followed by its checksum, which also keeps the order of listings |
+| A full disk was "never applied", though it may be the last sync that failed | For a cluster its outcome is unknown, as for any failed PUT |
+
+For the first, syncing on every read would force a commit of ext4's journal ten times a second for the roster alone. A lock held until the sync would end with a killed writer.
+
+Partial files were nearly moved to a folder of their own. That would have been wrong: a partial file is what keeps its folder from being removed and made anew, and two
+writers could then lock different folders of one name.
+
+The roster records its location, so a moved folder passed for a copy and was refused. `serve` now adopts its own folder, by the same code as `freshet adopt`.
+
+**Power was not cut.** The tests kill the process, and check which folders are synced.
+
+## The wheel
+
+Binding the server into Python would need a build for each version, and would put its allocator and signal handlers in the user's process. So `freshet_db.serve()` starts the
+program, and holds a pipe to its input. The server stops when that closes, which also covers a Python that is killed.
+
+## Figures
+
+On ext4, in a debug build on four busy cores, a write by itself took 45 ms, which is the pace of log entries, and a warm query 1.9 ms from Python. Idle, it used 0.02 cores.
+After `kill -9` it answered a query in 2.9 s, and took a write in 4.7 s.
