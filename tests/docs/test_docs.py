@@ -90,6 +90,9 @@ def run(script, folder, **variables):
 def test_a_page_can_be_followed_after_the_readme(page, tmp_path, capfd):
     urls = os.environ["FRESHET_URLS"].split(",")
     (tmp_path / ".freshet").symlink_to(os.environ["CLUSTER_FOLDER"])
+    # The README reads the key from where `freshet serve` keeps it. The cluster of `freshet dev` stands in for that.
+    (tmp_path / "freshet-data").mkdir()
+    (tmp_path / "freshet-data/api-key").write_text(os.environ["TURBOPUFFER_API_KEY"])
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     (tmp_path / "target").mkdir()
     (tmp_path / "target/release").symlink_to(PROGRAMS)
@@ -101,6 +104,16 @@ def test_a_page_can_be_followed_after_the_readme(page, tmp_path, capfd):
     printed = capfd.readouterr().out
     for _, tag, shown in BLOCK.findall(page.read_text()):
         assert tag != "output" or shown in printed
+
+
+def test_the_readme_can_be_followed_on_the_server_that_it_starts(tmp_path, capfd):
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+    [command] = re.findall(r"^cargo run --release -- (.*)", (ROOT / "README.md").read_text(), re.M)
+    address = f"127.0.0.1:{reserve_port()}"
+    starting = f"{shlex.quote(str(PROGRAMS))}/freshet {command} --listen {address} >output &\n"
+    starting += "until grep -qs 'ready at' output; do kill -0 $!; sleep 0.1; done\n"
+    run(starting + DEV_URL.sub(f"http://{address}", steps(ROOT / "README.md")), tmp_path)
+    assert "ninety days" in capfd.readouterr().out
 
 
 def test_the_operations_guide_starts_a_cluster_and_watches_it(tmp_path, capfd):
