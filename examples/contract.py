@@ -5,6 +5,8 @@ Start a cluster with `cargo run --release -- dev`, then in another terminal:
     pip install turbopuffer
     export TURBOPUFFER_API_KEY=...    # the key that the cluster printed
     python3 examples/contract.py http://127.0.0.1:8080 http://127.0.0.1:8081
+
+With one URL, such as that of `freshet serve`, it does both there.
 """
 
 import re
@@ -67,6 +69,6 @@ def main(upload_url, search_url):
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 3:
+    if len(sys.argv) not in (2, 3):
         sys.exit(__doc__)
-    main(*sys.argv[1:])
+    main(sys.argv[1], sys.argv[-1])
