@@ -16,7 +16,7 @@ reached a first query in 35 s.
 They end together, which is the case that needs evidence of an end. The lock of a cache folder was such evidence already, and holds after a reboot and in a new container.
 So each locks a folder under `--data`, and nothing is promised about names.
 
-The first version started the indexer before the node was answering. The indexer's first contact with the node then waited for its timeout, and every start took 2.5 s.
+The first version started the indexer before the node was answering. The indexer's first contact with the node then waited for its timeout, and every start took 2.5 s, where it now takes 0.3.
 
 ## The folder store
 
@@ -36,7 +36,9 @@ writers could then lock different folders of one name.
 
 The roster records its location, so a moved folder passed for a copy and was refused. `serve` now adopts its own folder, by the same code as `freshet adopt`.
 
-**Power was not cut.** The tests kill the process, and check which folders are synced.
+`kill -9` leaves the page cache, so it shows nothing about syncs. [`scripts/cut-power`](../scripts/cut-power) shuts an ext4 on a loop device down without flushing its journal,
+under eight writers and four readers. After each of 12 cuts, every row that had been acknowledged or seen was there, 71,160 in the end, and `verify` found all namespaces sound.
+A file that was not synced survived none. That tests the file system's promises and our use of them, and not a drive's cache. It needs root, so CI does not run it.
 
 ## The wheel
 
@@ -45,5 +47,7 @@ program, and holds a pipe to its input. The server stops when that closes, which
 
 ## Figures
 
-On ext4, in a debug build on four busy cores, a write by itself took 45 ms, which is the pace of log entries, and a warm query 1.9 ms from Python. Idle, it used 0.02 cores.
-After `kill -9` it answered a query in 2.9 s, and took a write in 4.7 s.
+On ext4, in a debug build on four busy cores, a write by itself took 45 ms, which is the pace of log entries, and a warm query 1.1 ms from Python. Idle, it used 0.02 cores.
+It is ready in 0.3 s. After `kill -9` it answered a query in 0.7 s, and took a write in 4.6 s, since evidence of an end counts only after 4 s.
+
+From an empty folder to the manual's hybrid query took 15 s, once: 3 s for the environment, 10 s for `pip install` of the wheel and the SDK from a nearby cache, and 2 s for the program.
