@@ -131,6 +131,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 ## Operating it
 - [Damaged key files, and who else is on loopback](access.md)
 - [Listing, revoking and limiting keys](key-lifecycle.md)
+- [A tenant is an id](tenant-ids.md)
 - [One record for each request: the audit log, usage and slow queries](request-records.md)
 - [Proof of erasure, and sizes in the list call](erasure.md)
 - [Leads about undoing, purges and backups](leads-of-undo-and-backups.md)

@@ -1,11 +1,9 @@
 # A tenant's old name can reach its heir's rows, if the inheriting entry is deleted before the handover
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** security
-- **Workaround:** Delete no entry that has `inherits` until the nodes have loaded the file that revokes the old tenant's keys.
 - **Found by:** an independent tester of the fixes to keys
-- **Test:** `an_heirs_revoked_entry_still_says_whom_it_inherits_from` and `the_old_name_does_not_reach_an_heir_whose_first_key_no_node_saw_in_force` in `crates/server/src/keys/tests/handovers.rs`
-- **Left:** The old name still gets in if the heir's inheriting entry was deleted before a node saw the old tenant leave. `the_old_name_does_not_reach_an_heir_that_changed_its_key_before_the_handover` is expected to fail.
+- **Test:** `the_old_name_does_not_reach_an_heir_that_changed_its_key_before_the_handover` in `crates/server/src/keys/tests/tenants.rs`, and `a_reused_name_and_prefix_reach_no_rows_and_a_handover_reaches_them_all`
 
 ## How it showed
 
@@ -24,3 +22,7 @@ The tester's first way came with [a fix that counted no revoked entry](lone_revo
 ## Cost
 
 None.
+
+## What ended it
+
+[A tenant is now an id](../tenant-ids.md). An heir's keys all have that id, and a name that comes back gets a new one, so there is no handover to count. The name gets a 404 for its heir's namespaces, where it was meant to get a 403.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent tester of clients
-- **Test:** `a_readers_revoked_entry_opens_nothing_though_its_next_key_comes_later` in `crates/server/src/keys/tests/handovers.rs`
+- **Test:** `only_a_customer_who_still_writes_keeps_its_prefix_open_to_an_equal_one`
 
 ## How it showed
 
@@ -25,3 +25,7 @@ After a handover, a prefix whose heir has only read keys takes `--inherits` for 
 ## What failed
 
 At first no revoked entry counted as a handover. That let [the old name reach an heir's rows](heirs_second_key_is_no_handover.md), and was undone.
+
+## Since then
+
+[A tenant is now an id](../tenant-ids.md), and handovers are no longer counted. The first tests went with that mechanism.

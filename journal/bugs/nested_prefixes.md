@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** security
-- **Test:** `a_prefix_within_or_around_another_tenants_is_refused_unless_it_is_meant` and `a_key_file_with_nested_prefixes_keeps_the_tenants_apart` in `crates/freshet/tests/cluster/access.rs`
+- **Test:** `a_key_file_with_nested_prefixes_keeps_the_tenants_apart`, `between_tenants_the_longest_prefix_decides_unless_an_entry_allows_the_overlap` and `an_earlier_customers_new_key_reaches_no_more_than_its_others`
 
 ## How it showed
 
@@ -25,3 +25,7 @@ A node now remembers them for as long as it runs, which `between_tenants_the_lon
 ## Attempts to break it
 
 An independent tester gave `freshet key` the shorter prefix second, an overlap in a key's second prefix, `t1` beside `t10`, and an empty prefix. Each was refused.
+
+## Since then
+
+[A tenant is now an id](../tenant-ids.md), and handovers are no longer counted. The first tests went with that mechanism.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent tester of tenants and keys
-- **Test:** `a_reader_keeps_no_departed_tenants_prefix_open` in `crates/server/src/keys/tests/handovers.rs`
+- **Test:** `only_a_customer_who_still_writes_keeps_its_prefix_open_to_an_equal_one`
 
 ## How it showed
 
@@ -20,3 +20,7 @@ Once a holder has left, only one that may write does. It costs nothing.
 ## Attempts to break it
 
 A tester got in beside a reader of a longer prefix (narrow_reader_keeps_prefix_open). A prefix that has only readers is now judged by the one around it.
+
+## Since then
+
+[A tenant is now an id](../tenant-ids.md), and handovers are no longer counted. The first tests went with that mechanism.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** security
-- **Test:** `a_departed_tenants_names_go_only_to_its_heir_who_gets_no_others` in `crates/server/src/keys/tests/handovers.rs`
+- **Test:** `a_departed_customers_names_stay_closed_to_all_but_its_heir`
 
 ## How it showed
 
@@ -22,3 +22,7 @@ noted and tested, and an expired key counts as gone.
 ## Cost
 
 An older node refuses an entry that has `inherits`.
+
+## Since then
+
+[A tenant is now an id](../tenant-ids.md), and handovers are no longer counted. The first tests went with that mechanism.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent tester of keys
-- **Test:** `a_reader_that_inherits_opens_no_departed_tenants_prefix_to_others`, `a_reader_of_a_shorter_prefix_takes_over_nothing_that_it_inherits` and `a_readers_revoked_entry_is_no_handover_though_no_node_saw_it_in_force` in `crates/server/src/keys/tests/handovers.rs`
+- **Test:** `only_a_customer_who_still_writes_keeps_its_prefix_open_to_an_equal_one`
 
 ## How it showed
 
@@ -27,3 +27,7 @@ And [a renamed reader can keep new tenants out](renamed_desk_shuts_out_new_tenan
 
 An independent tester found two more places that counted a reader's handover: for a longer prefix (wide_reader_takes_over_inner_prefix), and for
 its revoked entry (unseen_reader_opens_departed_prefix). Both were mended, the second [at another attempt](lone_revoked_reader_opens_prefix.md).
+
+## Since then
+
+[A tenant is now an id](../tenant-ids.md), and handovers are no longer counted. The first tests went with that mechanism.

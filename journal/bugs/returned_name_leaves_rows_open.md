@@ -1,11 +1,9 @@
 # A tenant that comes back to a prefix which it had handed over gets a 403 once its heir leaves
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** security
-- **Workaround:** Give its key `--inherits` with the heir's name.
 - **Found by:** an independent tester of the fixes to keys
-- **Test:** `an_heir_that_only_reads_opens_nothing_of_an_old_name_that_came_back_and_left` in `crates/server/src/keys/tests/handovers.rs`
-- **Left:** Only lost service: such a tenant gets a 403 once its heir leaves, or has only read keys. `an_old_name_that_came_back_beside_its_heir_keeps_the_prefix_when_that_leaves` is expected to fail.
+- **Test:** `an_old_name_that_came_back_beside_its_heir_keeps_the_prefix_when_that_leaves` in `crates/server/src/keys/tests/tenants.rs`
 
 ## How it showed
 
@@ -22,3 +20,7 @@ A name that is let in again keeps its old count of handovers. So its leaving clo
 ## Cost
 
 That of the other fix. An independent tester also found that the 403 now comes as soon as the heir only reads (returned_name_shut_out_by_reading_heir). The fix stays, since the hole was worse.
+
+## What ended it
+
+[A tenant is now an id](../tenant-ids.md). A key that was given the id keeps it, whoever else comes or leaves.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent tester of the operator's tools
-- **Test:** `a_tenant_that_handed_its_prefix_over_cannot_have_it_back_or_pass_it_on` in `crates/server/src/keys/tests/handovers.rs`
+- **Test:** `a_handover_stands_without_the_entry_that_made_it` and `a_name_stands_for_its_tenant_only_while_one_of_its_keys_is_in_force`
 
 ## How it showed
 
@@ -26,3 +26,7 @@ key then shut a tenant out (overlap_key_evicts_lapsed_tenant).
 ## Cost
 
 One empty object for each handover.
+
+## Since then
+
+[A tenant is now an id](../tenant-ids.md), and handovers are no longer counted. The first tests went with that mechanism.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** security
-- **Test:** `a_revoked_tenants_prefix_is_refused_to_another_tenant` in `crates/server/src/keys/tests/handovers.rs`
+- **Test:** `a_name_stands_for_its_tenant_only_while_one_of_its_keys_is_in_force` and `a_reused_name_and_prefix_reach_no_rows_and_a_handover_reaches_them_all`
 
 ## How it showed
 
@@ -21,3 +21,7 @@ A prefix that a revoked or expired key has passes to a new name only with `--all
 ## Cost
 
 None.
+
+## Since then
+
+[A tenant is now an id](../tenant-ids.md), and handovers are no longer counted. The first tests went with that mechanism.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester of tenants and keys
-- **Test:** `heirs_keep_an_inherited_inner_prefix_through_rotations_and_handovers` and `a_handover_by_an_overlap_takes_the_old_tenants_inner_prefixes_too` in `crates/server/src/keys/tests/handovers.rs`
+- **Test:** `a_handover_stands_without_the_entry_that_made_it`
 
 ## How it showed
 
@@ -22,3 +22,7 @@ It is counted for every heir and both ways of handing over, and an earlier holde
 The first fix gave an heir another tenant's longer prefix, if its forebear had once read that (heir_takes_tenant_once_read). A tester found that. Now every tenant that had it to itself must have been inherited.
 
 Another found that a tenant which shared it was dropped as a holder if it was just then between two keys, so that `erase` took its rows (erase_of_heir_takes_overlapping_tenant). It now stays one.
+
+## Since then
+
+[A tenant is now an id](../tenant-ids.md), and handovers are no longer counted. The first tests went with that mechanism.

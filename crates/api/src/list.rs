@@ -2,7 +2,7 @@
 
 use freshet_model::request::excerpt;
 use freshet_model::request::limits::{MAX_LISTED_NAMES, MAX_PAGE_SIZE};
-use freshet_model::{Error, Name, NamePage, Overview, refuse};
+use freshet_model::{Error, Name, NamePage, Overview, TenantId, refuse};
 use serde_json::{Value, json};
 
 use crate::json::count;
@@ -82,7 +82,7 @@ pub fn render_list(page: &NamePage) -> Vec<u8> {
 pub fn render_overviews(page: &NamePage, overviews: &[Result<Overview, Error>]) -> Vec<u8> {
     let entry = |(name, overview): (&Name, &Result<Overview, Error>)| match overview {
         Ok(overview) => describe(name, overview),
-        Err(error) => json!({"id": name, "error": error.to_string()}),
+        Err(error) => json!({"id": name, "error": TenantId::remove_all_from(&error.to_string())}),
     };
     render(page, page.names.iter().zip(overviews).map(entry).collect())
 }

@@ -12,7 +12,7 @@ use freshet_governor::{Stages, hold, spend};
 use freshet_model::request::format_datetime;
 use freshet_model::{
     Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, Precision,
-    QueryOutcome, Recall, Row, Scalar, Schema, Stamps, Value, Vector, WriteOutcome,
+    QueryOutcome, Recall, Row, Scalar, Schema, Stamps, TenantId, Value, Vector, WriteOutcome,
 };
 use half::f16;
 use serde::{Deserialize, Serialize};
@@ -306,9 +306,12 @@ pub fn render_delete() -> Vec<u8> {
 }
 
 /// The body of every reply that is not a success.
+///
+/// Errors are worded far from any key, so this is where they lose the ids in their namespaces' names.
 pub fn render_error(message: &dyn Display) -> Vec<u8> {
     let mut out = Buffer::new(0);
-    out.text(r#"{"status":"error","error":"#).json(&message.to_string());
+    out.text(r#"{"status":"error","error":"#)
+        .json(&TenantId::remove_all_from(&message.to_string()));
     out.text("}");
     out.bytes
 }

@@ -28,10 +28,15 @@ const MAX_FILE_NAME_BYTES: usize = 255;
 /// Tells one upload of a file from another. Earlier builds stored a file whole, and with none.
 pub(crate) type CopyId = Option<u64>;
 
+/// Each tenant has a folder of its own, since one part of a key has no room for an id beside every spelling.
+fn parent_folder(name: &Name) -> String {
+    name.tenant().map_or(DATA.into(), |id| format!("{DATA}@{id}/"))
+}
+
 /// A namespace's folder as earlier builds spelled it. That is [`folder`] for all but a few names.
 pub(crate) fn plain_folder(name: &Name) -> String {
-    let mut folder = String::from(DATA);
-    for letter in name.as_str().chars() {
+    let mut folder = parent_folder(name);
+    for letter in name.plain().as_str().chars() {
         folder.extend(letter.is_ascii_uppercase().then_some(ESCAPE));
         folder.push(letter.to_ascii_lowercase());
     }
@@ -41,14 +46,14 @@ pub(crate) fn plain_folder(name: &Name) -> String {
 }
 
 pub(crate) fn folder(name: &Name) -> String {
-    let plain = plain_folder(name);
-    let spelling = &plain[DATA.len()..plain.len() - 1];
+    let (parent, plain) = (parent_folder(name), plain_folder(name));
+    let spelling = &plain[parent.len()..plain.len() - 1];
     if spelling.len() > MAX_FILE_NAME_BYTES {
         let end = if spelling.ends_with(ESCAPE) { "~" } else { "" };
-        format!("{DATA}{ALL_CAPITALS}{}{end}/", name.as_str().to_ascii_lowercase())
+        format!("{parent}{ALL_CAPITALS}{}{end}/", name.plain().as_str().to_ascii_lowercase())
     } else if spelling.ends_with(".versions") || spelling == ".uploads" {
         // SeaweedFS lists nothing in such a folder.
-        format!("{DATA}{spelling}{ESCAPE}/")
+        format!("{parent}{spelling}{ESCAPE}/")
     } else {
         plain
     }
@@ -61,7 +66,11 @@ pub(crate) fn may_be_unlisted(name: &Name) -> bool {
 
 /// The namespace in whose folder `key` lies, and the rest of the key.
 pub(crate) fn parse_folder(key: &str) -> Option<(Name, &str)> {
-    let spelling = key.strip_prefix(DATA)?.split_once('/')?.0;
+    let (mut tenant, mut within) = (None, key.strip_prefix(DATA)?);
+    if let Some((id, rest)) = within.strip_prefix('@').and_then(|it| it.split_once('/')) {
+        (tenant, within) = (Some(id.parse().ok()?), rest);
+    }
+    let spelling = within.split_once('/')?.0;
     let mut parts = spelling.split(ESCAPE);
     let mut name = String::from(parts.next()?);
     for mut letters in parts.map(str::chars) {
@@ -71,7 +80,7 @@ pub(crate) fn parse_folder(key: &str) -> Option<(Name, &str)> {
     if spelling.starts_with(ALL_CAPITALS) {
         name.make_ascii_uppercase();
     }
-    let name = Name::new(&name).ok()?;
+    let name = Name::within(tenant, &name).ok()?;
     let rest = key.strip_prefix(&folder(&name)).or(key.strip_prefix(&plain_folder(&name)))?;
     Some((name, rest))
 }
@@ -134,8 +143,9 @@ mod tests {
     fn every_name_has_a_folder_that_every_store_takes_and_lists() {
         let (most, file) = ("A".repeat(127), File::Segment(ObjectId(7)));
         let long = ["A", "a", ".", "1"].map(|last| format!("{most}{last}"));
-        for name in long.iter().map(String::as_str).chain(["docs.versions", ".uploads"]) {
-            let name = Name::new(name).unwrap();
+        let names = long.iter().map(String::as_str).chain(["docs.versions", ".uploads"]);
+        let tenants = [None, Some(freshet_model::TenantId::new(1))];
+        for name in names.flat_map(|name| tenants.map(|it| Name::within(it, name).unwrap())) {
             for (key, _) in pieces(&name, file, Some(3), 3 * PIECE_BYTES + 1) {
                 assert!(key.split('/').all(|part| part.len() <= 255), "{key}");
                 assert!(![".versions/", "/.uploads/", "./"].iter().any(|it| key.contains(it)));

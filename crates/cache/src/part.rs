@@ -135,7 +135,8 @@ mod tests {
 
     #[test]
     fn a_file_name_parses_back_and_nothing_else_does() {
-        let namespace = Name::new(&"a-b.".repeat(32)).unwrap();
+        let namespace =
+            Name::within(Some(freshet_model::TenantId::new(1)), &"a-b.".repeat(32)).unwrap();
         let (segment, part) = (ObjectId(u128::MAX), Part::Index);
         let name = FileName { segment, part, start: 1 << 40, bytes: 1 << 40, namespace };
         assert!(name.to_string().len() <= 255, "file systems allow no more");

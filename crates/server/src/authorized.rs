@@ -53,7 +53,8 @@ impl Authorized {
             tenant: self.tenant(),
             api_key: self.grant.id,
             grant: (operation.is_write()
-                || matches!(operation, Operation::UpdateSchema | Operation::UpdateMetadata))
+                || matches!(operation, Operation::UpdateSchema | Operation::UpdateMetadata)
+                || operation == Operation::Metadata && self.grant.tenant_id.is_some())
             .then(|| self.grant.clone()),
             idempotency_key: identity::idempotency_key(&head.headers),
             is_key_random: identity::is_key_random(&head.headers),

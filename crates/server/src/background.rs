@@ -63,7 +63,8 @@ impl BackgroundCopies {
         if let Some(deferred) = deferred {
             self.deferrals.take_up(&mut request, deferred).await?;
         }
-        let copy = self.parse(&request)?;
+        let mut copy = self.parse(&request)?;
+        request.resolve_source(&mut copy);
         let mut reply = Reply::forbidden();
         if request.grant.as_ref().is_some_and(|grant| grant.covers(&copy.source)) {
             let (token, text) = self.deferrals.issue_carrying(&request);

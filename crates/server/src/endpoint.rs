@@ -1,6 +1,6 @@
 //! What a method and a path ask for, and the access that it takes.
 
-use freshet_model::{Error, Name};
+use freshet_model::{Error, Name, TenantId};
 use http::{Method, StatusCode};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
@@ -99,7 +99,12 @@ pub(crate) enum Endpoint {
 }
 
 impl Endpoint {
-    pub(crate) fn parse(method: &Method, path: &str) -> Result<Self, Reply> {
+    /// The path has the names of `tenant`.
+    pub(crate) fn parse(
+        method: &Method,
+        path: &str,
+        tenant: Option<TenantId>,
+    ) -> Result<Self, Reply> {
         let Some((version, rest)) = path.split_once("/namespaces/") else {
             return match (path, method.as_str()) {
                 ("/v1/namespaces", "GET") => Ok(Self::List),
@@ -119,7 +124,7 @@ impl Endpoint {
         };
         let (name, action) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
         let operation = operation(version, action, method)?;
-        let name = Name::new(&percent_decode_str(name).decode_utf8_lossy())?;
+        let name = Name::within(tenant, &percent_decode_str(name).decode_utf8_lossy())?;
         Ok(Self::Namespace(name, operation))
     }
 
@@ -151,10 +156,14 @@ impl Endpoint {
 pub(crate) fn fetched_token<'a>(
     method: &Method,
     path: &'a str,
+    tenant: Option<TenantId>,
 ) -> Option<Result<(Name, &'a str), Error>> {
     let rest = path.strip_prefix("/v1/namespaces/").filter(|_| method == Method::GET)?;
     let (name, token) = rest.split_once(OPERATIONS)?;
-    Some(Name::new(name).map(|name| (name, token)))
+    Some(
+        Name::within(tenant, &percent_decode_str(name).decode_utf8_lossy())
+            .map(|name| (name, token)),
+    )
 }
 
 fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, Reply> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster, Rpc, Service, Wire};
-use freshet_model::{CopyRequest, Error, Name};
+use freshet_model::{CopyRequest, Error, Metadata, Name};
 use freshet_namespace::{Failure, PartCall, Probes, QueryText};
 use freshet_storage::receipts::RequestHash;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,7 @@ pub(crate) struct Request {
     #[serde(skip)]
     pub(crate) api_key: Option<KeyId>,
     /// For a request whose body may ask for more: the source of a copy, or the end of `read_only`.
+    /// Also for a tenant's request whose reply may name another namespace.
     pub(crate) grant: Option<Arc<Grant>>,
     pub(crate) idempotency_key: Option<RequestHash>,
     /// Whether that key is a random UUID.
@@ -106,6 +107,21 @@ impl Request {
             }
             _ => QueryText::default(),
         }
+    }
+
+    /// Makes the source of the copy in its body a full name.
+    pub(crate) fn resolve_source(&self, copy: &mut CopyRequest) {
+        if let Some(grant) = &self.grant {
+            copy.source = grant.resolve(&copy.source);
+        }
+    }
+
+    /// The reply that gives its client this `metadata`.
+    pub(crate) fn render_metadata(&self, mut metadata: Metadata) -> Vec<u8> {
+        if let (Some(grant), Some(branching)) = (&self.grant, &mut metadata.properties.branching) {
+            branching.parent = grant.show(&branching.parent);
+        }
+        freshet_api::render_metadata(&metadata)
     }
 
     pub(crate) fn may_copy(&self, copy: &CopyRequest) -> bool {

@@ -20,7 +20,6 @@ mod audit_headers;
 mod authorized;
 mod background;
 mod changes;
-mod claims;
 mod console;
 mod deferral;
 mod endpoint;
@@ -45,11 +44,10 @@ mod status;
 mod step;
 
 pub use arriving::limit_arriving_messages;
-pub use claims::SavedClaims;
 pub use indexer::IndexerNode;
 pub use keys::{
-    Access, Grant, KeyError, KeySummary, Keys, Quotas, Scope, list_keys, may_begin_a_name,
-    revoke_key,
+    Access, Directory, EarlierPrefixes, Grant, KeyError, KeySummary, Keys, Owner, Quotas, Scope,
+    list_keys, may_begin_a_name, revoke_key,
 };
 pub use limits::Limits;
 pub use node::{Node, NodeSettings, Parts};

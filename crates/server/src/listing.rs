@@ -7,13 +7,12 @@ use std::time::Duration;
 use freshet_api::{self as api, Include, ListRequest};
 use freshet_governor::{Pool, Refusal, Reservation};
 use freshet_model::request::limits::MAX_PAGE_SIZE;
-use freshet_model::{Error, Name, NamePage};
+use freshet_model::{Error, Name, NamePage, TenantId};
 use freshet_ownership::Namespaces;
 use freshet_storage::backup_notes;
 use freshet_storage::list::Wanted;
 use freshet_storage::retention::kept_versions;
 
-use crate::claims::SavedClaims;
 use crate::keys::{Access, Grant, may_begin_a_name};
 use crate::reply::Reply;
 
@@ -38,7 +37,8 @@ pub(crate) async fn answer(
 ) -> Result<Reply, Error> {
     let (mut request, include) = (api::parse_list(query)?, api::parse_include(query)?);
     if include == Include::Nothing {
-        return Ok(Reply::ok(api::render_list(&list(namespaces, grant, &request).await?)));
+        let page = list(namespaces, grant, &request).await?;
+        return Ok(Reply::ok(api::render_list(&shown(grant, page))));
     }
     let with_deleted = include == Include::Deleted;
     if with_deleted && grant.access != Access::Admin {
@@ -51,14 +51,14 @@ pub(crate) async fn answer(
     if with_deleted && kept_versions::may_remain(&namespaces.context().bucket).await? {
         overviews.iter_mut().flatten().for_each(|overview| overview.purged_at = None);
     }
-    Ok(Reply::ok(api::render_overviews(&page, &overviews)))
+    for branching in overviews.iter_mut().flatten().flat_map(|it| &mut it.properties.branching) {
+        branching.parent = grant.show(&branching.parent);
+    }
+    Ok(Reply::ok(api::render_overviews(&shown(grant, page), &overviews)))
 }
 
-/// Says which tenants have had which prefixes to themselves.
-pub(crate) async fn claims(namespaces: &Namespaces) -> Result<Reply, Error> {
-    let context = namespaces.context();
-    let claims = context.cluster.unless_outage(SavedClaims::holders(&context.bucket)).await??;
-    Ok(Reply::ok(api::render_prefixes(&claims)))
+fn shown(grant: &Grant, page: NamePage) -> NamePage {
+    NamePage { names: page.names.iter().map(|name| grant.show(name)).collect(), ..page }
 }
 
 /// Says where the cluster has been backed up to.
@@ -69,6 +69,7 @@ pub(crate) async fn backups(namespaces: &Namespaces) -> Result<Reply, Error> {
     Ok(Reply::ok(api::render_backups(&locations)))
 }
 
+/// The `request` is in the key's own names, and the page has full names.
 pub(crate) async fn list(
     namespaces: &Namespaces,
     grant: &Grant,
@@ -107,10 +108,13 @@ async fn find(
     request: &ListRequest,
     with_deleted: bool,
 ) -> Result<NamePage, Error> {
-    let after = request.after.as_deref();
+    let full =
+        |text: &str| format!("{}{text}", grant.tenant_id.as_ref().map_or("", TenantId::prefix));
+    let (prefix, after) = (full(&request.prefix), request.after.as_deref().map(full));
+    let after = after.as_deref();
     let is_passed =
         |prefix: &str| after.is_some_and(|after| after > prefix && !after.starts_with(prefix));
-    let prefixes = Vec::from_iter(prefixes(grant, &request.prefix).filter(|it| !is_passed(it)));
+    let prefixes = Vec::from_iter(prefixes(grant, &prefix).filter(|it| !is_passed(it)));
     let filter = |name: &Name| grant.covers(name);
     let wanted = Wanted { with_deleted, ..Wanted::new(&prefixes, &filter) };
     namespaces.list(wanted, after, request.limit).await

@@ -30,7 +30,7 @@ pub const AUDIT: &str = "audit/";
 pub const USAGE: &str = "usage/";
 /// Holds a tiny object under each customer's key.
 pub const CANARIES: &str = freshet_bucket::CANARIES;
-/// Holds an empty object for each prefix that a tenant has had.
+/// Holds an empty object for each prefix that a customer had before tenants had ids. Nodes only read it.
 pub const PREFIXES: &str = "prefixes/";
 /// Holds a note of each place that the cluster has been backed up to.
 pub const BACKUP_NOTES: &str = "backed-up-to/";

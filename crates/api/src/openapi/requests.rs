@@ -17,7 +17,7 @@ pub fn schemas() -> Vec<(String, Value)> {
     let numbers = with(with(array(number()), "minItems", 1), "maxItems", MAX_DIMENSIONS);
     let scalar = either(&[string(), number(), boolean()]);
     let schemas = [
-        ("Name", with(string(), "pattern", "^[A-Za-z0-9_.-]{1,128}$")),
+        ("Name", with(string(), "pattern", "^(@[0-9]{20}[.])?[A-Za-z0-9_.-]{1,128}$")),
         ("Id", either(&[with(unsigned(), "maximum", u64::MAX), text_id])),
         ("Value", either(&[scalar.clone(), array(scalar), null()])),
         ("Vector", either(&[numbers, with(string(), "contentEncoding", "base64")])),

@@ -19,7 +19,7 @@ use freshet_model::{Changes, Error, LifeId, Name, Properties, refuse};
 use freshet_ownership::ask_for_release;
 use freshet_storage::canary::fingerprint;
 use freshet_storage::errors::unavailable;
-use freshet_storage::features::{FORMAT_5, FORMAT_6, FORMAT_7};
+use freshet_storage::features::{FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8};
 use freshet_storage::head::restores::Restore;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::current_head::note_used;
@@ -152,6 +152,9 @@ impl Restorer<'_> {
     ) -> Result<Restored, Error> {
         let (Self { archive, bucket, transfers, .. }, name) = (self, &name);
         let host = &archive.host;
+        if name.tenant().is_some() {
+            self.check_features(&[FORMAT_8]).await?;
+        }
         // Read first, so that an image which cannot be restored leaves no trace.
         let folder = &Folder::list(&archive.bucket, from).await?;
         let mut image = archive.image(from, folder, id).await?;

@@ -99,8 +99,8 @@ async fn erase(location: &str, selection: &Selection, holds_too: bool) -> Result
     let is_all = selection.names.is_empty() && selection.prefix.is_none();
     ensure!(!is_all, "name the namespaces to erase, or give --prefix");
     let (archive, mut selection) = (open_archive(location)?, selection.clone());
-    let holders = freshet_server::SavedClaims::holders(&archive.bucket).await;
-    let holders = holders.with_context(|| format!("reading {location}"))?;
+    let holders = freshet_server::EarlierPrefixes::read(&archive.bucket).await;
+    let holders = holders.with_context(|| format!("reading {location}"))?.holders();
     let scope = freshet_tools::Scope::new(selection.prefix.clone().unwrap_or_default(), &holders);
     selection.excepted.clone_from(&scope.others);
     for other in &selection.excepted {

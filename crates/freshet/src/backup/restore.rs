@@ -60,8 +60,8 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
         );
     }
     // Nodes must know whose each prefix was before its rows arrive.
-    let claims = freshet_server::SavedClaims::copy(&archive.bucket, bucket).await;
-    tokio::time::sleep(claims.with_context(failure)?).await;
+    let prefixes = freshet_server::EarlierPrefixes::copy(&archive.bucket, bucket).await;
+    tokio::time::sleep(prefixes.with_context(failure)?).await;
     let results =
         showing("restoring", transfers, job.run(&restorer)).await.with_context(failure)?;
 

@@ -36,7 +36,7 @@ pub async fn run(Arguments { to, keep, chosen, moving }: Arguments) -> Result<()
     let taken = showing("backing up", &transfers, taking).await;
     let Taken { catalog, changed, failures, pruned, is_noted, rekeyed } =
         taken.with_context(|| format!("cannot back up {} to {to}", moving.bucket))?;
-    let claims = freshet_server::SavedClaims::copy(&source, &archive.bucket).await;
+    let prefixes = freshet_server::EarlierPrefixes::copy(&source, &archive.bucket).await;
 
     for (name, error) in &failures {
         println!("{name}: NOT BACKED UP: {}", explain(error));
@@ -66,7 +66,7 @@ pub async fn run(Arguments { to, keep, chosen, moving }: Arguments) -> Result<()
     if backups > 0 {
         println!("Removed {backups} older backups, which freed {}.", HumanBytes(bytes));
     }
-    claims.context("the backup is saved, but the tenants' prefixes are not")?;
+    prefixes.context("the backup is saved, but the tenants' prefixes are not")?;
     let failed = failures.len();
     ensure!(failed == 0, "{failed} namespaces failed, and are only as in the backup before");
     ensure!(unsettled.is_empty(), "back up again once the unsettled namespaces answer queries");

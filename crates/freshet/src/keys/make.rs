@@ -2,11 +2,12 @@
 
 use std::io::Write;
 use std::num::{NonZeroU32, NonZeroU64};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use freshet_server::{Access, Grant, Quotas, Scope, may_begin_a_name};
+use freshet_model::TenantId;
+use freshet_server::{Access, Directory, Owner, Quotas, Scope, may_begin_a_name};
 use jiff::{Timestamp, Unit};
 
 use super::locked_file::LockedFile;
@@ -15,7 +16,7 @@ use crate::units;
 /// The flags of `freshet key`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Whose key it is. Logs show this name, and keys that share it share one part of a busy node.
+    /// Whose key it is, as logs show it. A new name makes a new tenant, which has namespaces of its own.
     name: String,
     /// The key file to add it to, which is created if need be.
     #[arg(long, env = "FRESHET_KEYS_FILE", value_name = "FILE")]
@@ -24,24 +25,26 @@ pub struct Arguments {
     /// read /metrics, and `monitor` also the cluster's status.
     #[arg(long, value_parser = PossibleValuesParser::new(["read", "write", "admin", "metrics", "monitor"]).map(access))]
     access: Access,
-    /// Limits it to the namespaces whose names start with this. May be repeated.
+    /// Limits it to those of its tenant's namespaces whose names start with this. May be repeated.
     #[arg(long)]
     prefix: Vec<String>,
-    /// Lets it reach every namespace. A key that reads or writes needs either this or --prefix.
+    /// Lets it reach every namespace of every tenant.
     // One key then serves every namespace, which is no gain that could be measured. It is off
     // because a key whose prefixes were forgotten or cut off must not reach other tenants. Turn it
     // on for the operator's own programs. See journal/access.md.
     #[arg(long, conflicts_with = "prefix")]
     all_namespaces: bool,
-    /// Allows a prefix that starts with that of a key of another name, or the reverse. The key with
-    /// the shorter prefix then reaches the other's namespaces.
-    // It allows one key for a firm and one for each of its teams. It is off because `acme-` would
-    // silently reach `acme-labs-`. Turn it on when that is meant. See journal/bugs/nested_prefixes.md.
-    #[arg(long)]
-    allow_overlap: bool,
-    /// Hands it the namespaces under its prefixes of this tenant, which has left. May be repeated.
-    #[arg(long, value_name = "NAME")]
-    inherits: Vec<String>,
+    /// Gives it the namespaces of this tenant: its id, or the name of one of its keys.
+    #[arg(long, alias = "inherits", value_name = "TENANT", group = "owner")]
+    tenant: Option<String>,
+    /// Makes a new tenant, though keys that are no longer in force have this name.
+    #[arg(long, group = "owner")]
+    new_tenant: bool,
+    /// Makes a key of no tenant. Its --prefix is in the shared space, where an admin key's plain names are.
+    // It lets the operator narrow a key for its own programs. It is off because such a key reaches
+    // whatever anyone has put under its prefix. Turn it on when that is meant. See journal/tenant-ids.md.
+    #[arg(long, alias = "allow-overlap", group = "owner")]
+    shared: bool,
     /// When it stops working: after a span such as 90d, at the start of a date in UTC, or at a time
     /// such as 2030-01-31T17:00:00Z [default: never].
     #[arg(long, value_name = "WHEN", value_parser = expiry)]
@@ -100,8 +103,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         max_namespaces: arguments.max_namespaces,
         max_namespace_bytes: arguments.max_namespace_bytes.map(above_zero).transpose()?,
     };
-    let Arguments { name, keys_file, access, prefix, all_namespaces, allow_overlap, .. } =
-        arguments;
+    let Arguments { name, keys_file, access, prefix, all_namespaces, .. } = arguments;
     if arguments.no_delete && access != Access::Write {
         bail!("--no-delete goes with --access write");
     }
@@ -115,24 +117,28 @@ pub fn run(arguments: Arguments) -> Result<()> {
         (false, false) => Scope::Prefixes(prefix),
         (false, true) => Scope::Unstated,
     };
+    let owner = match &arguments.tenant {
+        Some(tenant) => Owner::Tenant(tenant),
+        None if arguments.new_tenant => Owner::NewTenant,
+        None if arguments.shared => Owner::SharedSpace,
+        None => Owner::ByName,
+    };
+    let about = || format!("cannot add the key to {}", keys_file.display());
+    let mut file = LockedFile::open(&keys_file).with_context(about)?;
+    let directory =
+        Directory::new(&file.read().with_context(about)?, Timestamp::now().as_millisecond());
+    let fresh = TenantId::new(rand::random());
+    let grant = directory.grant((&name, access, scope), owner, fresh)?;
     let grant =
-        Grant::new(&name, access, scope)?.limited_to(quotas).allowing_overlap(allow_overlap);
-    let grant = grant
-        .inheriting(arguments.inherits)
-        .until(arguments.expires)
-        .forbidding_deletes(arguments.no_delete);
+        grant.limited_to(quotas).until(arguments.expires).forbidding_deletes(arguments.no_delete);
     let key = format!("freshet_{}", hex::encode(rand::random::<[u8; 24]>()));
-    add_entry(&keys_file, &grant, &key, allow_overlap)
-        .with_context(|| format!("cannot add the key to {}", keys_file.display()))?;
+    file.append(&format!("\n{}", grant.entry_for(&key))).with_context(about)?;
+    match grant.own_tenant_id() {
+        Some(id) if id == fresh => eprintln!("Made the tenant {id}, which has no namespaces yet."),
+        Some(id) => eprintln!("The key reaches the namespaces of the tenant {id}."),
+        None => {}
+    }
     writeln!(std::io::stdout(), "{key}").with_context(|| {
         format!("cannot print the key, so remove the last entry of {}", keys_file.display())
     })
-}
-
-fn add_entry(keys_file: &Path, grant: &Grant, key: &str, allow_overlap: bool) -> Result<()> {
-    let mut file = LockedFile::open(keys_file)?;
-    if !allow_overlap && let Err(overlap) = grant.check_apart_from(&file.read()?) {
-        bail!("{overlap}: choose another prefix, or pass --allow-overlap if that is meant");
-    }
-    Ok(file.append(&format!("\n{}", grant.entry_for(key)))?)
 }

@@ -17,6 +17,7 @@ use self::locked_file::LockedFile;
 const COLUMNS: &[Column] = &[
     ("ID", |key| text(&key["id"])),
     ("NAME", |key| text(&key["name"])),
+    ("TENANT", |key| text(&key["tenant"])),
     ("ACCESS", |key| text(&key["access"])),
     ("NAMESPACES", |key| text(&key["namespaces"])),
     ("EXPIRES", |key| text(&key["expires"])),
@@ -35,9 +36,9 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Show each key's id and rights, oldest first.
+    /// Show each key's id, tenant and rights, oldest first.
     List,
-    /// Make a key stop working. Its entry stays, so that its prefixes stay closed to other tenants.
+    /// Make a key stop working. Its entry stays, as a record of its tenant's id.
     Revoke {
         /// As `freshet keys list` shows it.
         id: String,

@@ -22,7 +22,7 @@ pub struct Arguments {
     #[command(flatten)]
     source: Source,
     /// What to have a row for. Several may be joined by commas.
-    #[arg(long, value_name = "GROUP", value_delimiter = ',', default_value = "key")]
+    #[arg(long, value_name = "GROUP", value_delimiter = ',', default_value = "key,tenant")]
     by: Vec<Group>,
     /// Print a line of JSON for each row, with exact numbers.
     // It gives exact numbers, which is no gain that could be measured. It is off because people read
@@ -33,8 +33,10 @@ pub struct Arguments {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Group {
-    /// The keys' name, which is the tenant.
+    /// The keys' name.
     Key,
+    /// The id of the keys' tenant.
+    Tenant,
     /// One key, as `freshet keys list` shows it.
     KeyId,
     Namespace,
@@ -46,6 +48,7 @@ impl Group {
     fn field_and_column(self) -> (&'static str, Column) {
         match self {
             Self::Key => ("key", ("KEY", |row| text(&row["key"]))),
+            Self::Tenant => ("tenant", ("TENANT", |row| text(&row["tenant"]))),
             Self::KeyId => ("key_id", ("KEY ID", |row| text(&row["key_id"]))),
             Self::Namespace => ("namespace", ("NAMESPACE", |row| text(&row["namespace"]))),
             Self::Day => ("day", ("DAY", |row| text(&row["day"]))),
@@ -56,6 +59,7 @@ impl Group {
     fn of(self, line: &UsageLine, hour: Timestamp) -> Option<String> {
         match self {
             Self::Key => Some(line.key.clone()),
+            Self::Tenant => line.tenant.map(String::from),
             Self::KeyId => line.key_id.clone(),
             Self::Namespace => line.namespace.as_ref().map(ToString::to_string),
             Self::Day => Some(hour.strftime("%F").to_string()),
@@ -115,6 +119,8 @@ pub fn run(Arguments { source, by, json }: Arguments) -> Result<()> {
     }
     if !json {
         let rows = report.lines().map(serde_json::from_str).collect::<Result<Vec<Value>, _>>()?;
+        let has_tenants = rows.iter().any(|row| row["tenant"].is_string());
+        columns.retain(|(title, _)| has_tenants || *title != "TENANT");
         report = table(&columns, &Vec::from_iter(&rows));
     }
     std::io::stdout().write_all(report.as_bytes())?;

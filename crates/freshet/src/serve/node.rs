@@ -176,10 +176,12 @@ impl NodeArguments {
         let sponsors = self.member.sponsors.settings(self.cache_dir.as_deref());
         let records = self.audit.settings(config.name.clone());
         let cluster = ClusterConfig { grace: self.grace, sponsors, ..config };
-        let mut claims = None;
         if self.member.keys_file.is_some() {
-            let read = freshet_server::SavedClaims::apply_to(keys.clone(), bucket.clone()).await;
-            claims = Some(read.context("cannot read the tenants' prefixes")?);
+            let earlier = freshet_server::EarlierPrefixes::read(&bucket).await;
+            let earlier = earlier.context("cannot read the tenants' earlier prefixes")?;
+            earlier.apply_to(&keys);
+            let following = earlier.follow(host.clone(), bucket.clone(), keys.clone());
+            host.detach(vital::task("earlier prefixes", following));
         }
         let settings = NodeSettings { cluster, namespaces: self.settings(&budget), keys, limits };
         let versions = kept_versions::note_once_seen(host.clone(), bucket.clone());
@@ -187,9 +189,6 @@ impl NodeArguments {
         let node = Node::start(parts, settings).await?;
         node.keep_records(records);
         host.detach(vital::finite_task("old versions", versions));
-        if let Some(claims) = claims {
-            host.detach(vital::task("prefixes", claims.keep_up(host.clone())));
-        }
         host.detach(vital::task(
             "memory watch",
             budget.watch(host.clone(), node.namespaces().memory().clone(), cache.clone()),

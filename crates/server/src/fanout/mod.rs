@@ -12,6 +12,7 @@ mod merging;
 mod narrowing;
 mod run;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_api::{self as api, ListRequest, QueryAcross, Selection};
@@ -74,6 +75,7 @@ async fn answer(
     let ((request, options), parsed) = owner.parse(&template, api::parse_query).await?;
     // A probe has none.
     cursors.resize(request.0.len(), None);
+    cursors.iter_mut().flatten().for_each(|name| *name = grant.resolve(name));
     let names = select(router, grant, &namespaces).await?;
     named.clone_from(&names);
     if !names.iter().all(|name| grant.covers(name)) {
@@ -91,6 +93,7 @@ async fn answer(
     let plan = Plan {
         template,
         request: Arc::new(request),
+        shown_names: names.iter().map(|name| grant.show(name)).collect(),
         names,
         cursors,
         // One that has been deleted since it was listed no longer has the prefix.
@@ -142,10 +145,13 @@ async fn answer(
     Ok(compress(host, Reply { facts, ..Reply::ok(body) }, accepts_gzip).await)
 }
 
-/// The names, in ascending order. A prefix selects just those that a listing would show the key.
+/// The full names, in ascending order. A prefix selects just those that a listing would show the key.
 async fn select(router: &Router, grant: &Grant, selection: &Selection) -> Result<Vec<Name>, Reply> {
     let prefix = match selection {
-        Selection::Names(names) => return Ok(names.clone()),
+        Selection::Names(names) => {
+            let full = BTreeSet::from_iter(names.iter().map(|name| grant.resolve(name)));
+            return Ok(full.into_iter().collect());
+        }
         Selection::Prefix(prefix) => prefix.clone(),
     };
     let request = ListRequest { prefix, after: None, limit: MAX_QUERIED_NAMESPACES + 1 };

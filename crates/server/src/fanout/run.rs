@@ -51,6 +51,8 @@ pub(super) struct Plan {
     pub request: Arc<QueryRequest>,
     /// In ascending order. A part's number is its place here.
     pub names: Vec<Name>,
+    /// What the reply calls each.
+    pub shown_names: Vec<Name>,
     /// For each query that has a cursor, the namespace of that row.
     pub cursors: Vec<Option<Name>>,
     pub skips_missing: bool,
@@ -107,12 +109,13 @@ impl<'a> Run<'a> {
 
     /// `None` if none of the namespaces exists.
     pub async fn answer(mut self) -> Result<Option<QueryOutcome>, Setback> {
-        let Plan { request, names, template, .. } = self.plan;
+        let Plan { request, names, shown_names, template, .. } = self.plan;
         let (Router { owner, fanout_turns, .. }, width) =
             (self.router, self.width(template.body.len()));
         let turn = fanout_turns.take(&owner.host, template.tenant, width).await;
         *self.turn.get_mut() = turn.map_err(|refusal| Setback::Refused(refusal.into()))?;
-        let merging = Box::new(Merging::new(request.clone(), names.clone(), self.memory.clone()));
+        let merging =
+            Box::new(Merging::new(request.clone(), shown_names.clone(), self.memory.clone()));
 
         let first = |part| (part, Task::CountOrSearch(self.seats(part)));
         let merging = self.take_steps(merging, (0..names.len()).map(first).collect()).await?;

@@ -339,7 +339,7 @@ impl Owner {
                     namespaces.refuse(call, identity, refusal).await?;
                 }
                 let metadata = namespaces.update_metadata(call, update, identity).await?;
-                api::render_metadata(&metadata)
+                work.request.render_metadata(metadata)
             }
             Operation::PurgeStatus => api::render_purge(&namespaces.purge_status(call).await?),
             Operation::PurgeNow => {
@@ -356,7 +356,7 @@ impl Owner {
                 )
             }
             Operation::Schema => api::render_schema(&namespaces.metadata(call).await?.schema),
-            Operation::Metadata => api::render_metadata(&namespaces.metadata(call).await?),
+            Operation::Metadata => work.request.render_metadata(namespaces.metadata(call).await?),
             Operation::Warm => namespaces.warm(call).await.map(|()| api::render_warm())?,
             Operation::PurgeCache => {
                 namespaces.purge_cache(call).await.map(|()| api::render_purged_cache())?

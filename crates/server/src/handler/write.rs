@@ -27,12 +27,13 @@ impl Owner {
             Operation::Write => self.parse(work.request, api::parse_write).await?,
             _ => self.parse_other_copy(work).boxed().await?,
         };
+        if let api::Write::Copy(copy) = &mut write {
+            work.request.resolve_source(copy);
+            copy.may_drop = work.request.may_delete();
+        }
         match &write {
             api::Write::Batch(batch) => facts.details().note_batch(batch, work.request.lists_ids),
             api::Write::Copy(copy) => facts.details().note_copy(copy),
-        }
-        if let api::Write::Copy(copy) = &mut write {
-            copy.may_drop = work.request.may_delete();
         }
         let is_forbidden = matches!(&write, api::Write::Copy(it) if !work.request.may_copy(it));
         // For a copy in the background that is an ending, which must be recorded.

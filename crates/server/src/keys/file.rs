@@ -6,6 +6,9 @@
 //! ended up with its neighbour's rights. The checksum may be left out, to edit an entry by hand.
 //! It comes first so that a gap which joins parts of two entries leaves the first one's in place.
 //!
+//! A tenant's id is part of each of its entries' `prefixes`, and has no line of its own that could be lost. To
+//! a release from before ids, those are prefixes that no name has.
+//!
 //! Each entry stands or falls alone. Otherwise one mistake would keep every later edit from taking
 //! effect, and a key that was then revoked would go on working.
 

@@ -5,12 +5,17 @@ use std::fmt;
 use std::sync::Arc;
 
 use freshet_governor::Tenant;
-use freshet_model::Name;
+use freshet_model::{Error, Name, TenantId};
+use http::{HeaderMap, HeaderName};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
 use super::quotas::Quotas;
+use crate::reply::forbidden;
+
+/// Has the id of the tenant whose names a request uses, if its key reaches all tenants.
+const TENANT_HEADER: HeaderName = HeaderName::from_static("freshet-tenant");
 
 /// What a key may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,10 +51,25 @@ impl Access {
 pub enum Scope {
     /// Nothing was said. That suits keys whose access settles what they reach.
     Unstated,
-    /// Those whose names start with one of these.
+    /// Those whose full names start with one of these.
     Prefixes(Vec<String>),
     /// Every namespace, present and future.
     AllNamespaces,
+}
+
+impl Scope {
+    /// The same among the namespaces of `tenant`, which are all meant if nothing was said.
+    pub fn within(self, tenant: TenantId) -> Result<Self, KeyError> {
+        let full = |prefix: &String| match TenantId::split(prefix) {
+            (None, plain) if !plain.is_empty() => Ok(format!("{}{plain}", tenant.prefix())),
+            _ => Err(KeyError("a prefix cannot be empty, or have a tenant's id".into())),
+        };
+        match self {
+            Self::Prefixes(prefixes) => prefixes.iter().map(full).collect(),
+            Self::Unstated | Self::AllNamespaces => Ok(vec![tenant.prefix().into()]),
+        }
+        .map(Self::Prefixes)
+    }
 }
 
 /// What one key allows.
@@ -59,20 +79,24 @@ pub struct Grant {
     /// Set once it is among a process's keys.
     #[serde(skip)]
     pub(crate) id: Option<KeyId>,
+    /// Whose share of a node it uses.
     pub(crate) tenant: Tenant,
+    /// The tenant whose names its requests and replies have. With none, they have full names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) tenant_id: Option<TenantId>,
     pub(crate) access: Access,
     /// Sorted, and none starts with another, so the names under them are in order too.
     pub(crate) prefixes: Vec<String>,
-    /// The others that it was given, which start with one of those. They count only against other tenants.
+    /// The others that it was given, which start with one of those. They count only in the shared space.
     #[serde(skip)]
     pub(crate) inner_prefixes: Vec<String>,
     /// Longer prefixes within its own, each with whether the key reaches it. For a name the longest decides.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) exceptions: BTreeMap<String, bool>,
-    /// Whether its overlaps with other tenants' prefixes are meant.
+    /// Whether its overlaps with other customers' prefixes in the shared space are meant.
     #[serde(skip)]
     pub(crate) allow_overlap: bool,
-    /// The names of tenants that have left, whose namespaces it is meant to get.
+    /// The earlier names of its customer in the shared space.
     #[serde(skip)]
     pub(crate) inherits: Vec<String>,
     #[serde(default, skip_serializing_if = "Quotas::is_unlimited")]
@@ -114,15 +138,27 @@ impl Grant {
             }
             (_, Scope::Prefixes(prefixes)) => prefixes,
         };
+        let tenant_id = prefixes.first().and_then(|prefix| TenantId::split(prefix).0);
+        // Part of an id would stand for many tenants.
+        let is_apart = |prefix: &String| {
+            let (id, rest) = TenantId::split(prefix);
+            id != tenant_id || rest.starts_with('@')
+        };
+        if prefixes.iter().any(is_apart) {
+            return refuse(
+                "if one prefix begins with `@`, all must begin with one tenant's `@ID.`",
+            );
+        }
         prefixes.sort();
         let mut inner_prefixes = prefixes.clone();
         prefixes.dedup_by(|later, earlier| later.starts_with(earlier.as_str()));
         inner_prefixes.retain(|prefix| prefixes.binary_search(prefix).is_err());
-        let tenant = tenant_named(name);
+        let tenant = tenant_named(tenant_id.as_ref().map_or(name, TenantId::prefix));
         Ok(Self {
             name: name.into(),
             id: None,
             tenant,
+            tenant_id,
             access,
             prefixes,
             inner_prefixes,
@@ -140,13 +176,11 @@ impl Grant {
         Self { quotas, ..self }
     }
 
-    /// The same, saying whether its overlaps with other tenants' prefixes are meant.
-    pub fn allowing_overlap(self, allow_overlap: bool) -> Self {
+    pub(super) fn allowing_overlap(self, allow_overlap: bool) -> Self {
         Self { allow_overlap, ..self }
     }
 
-    /// The same, as the heir of the tenants with these names.
-    pub fn inheriting(self, inherits: Vec<String>) -> Self {
+    pub(super) fn inheriting(self, inherits: Vec<String>) -> Self {
         Self { inherits, ..self }
     }
 
@@ -173,20 +207,51 @@ impl Grant {
         Arc::new(Self::new(name, access, Scope::Unstated).expect("its access settles its scope"))
     }
 
-    pub(super) fn all_prefixes(&self) -> impl Iterator<Item = &String> {
-        self.prefixes.iter().chain(&self.inner_prefixes)
+    /// The tenant that the key belongs to, and not one that a header has picked.
+    pub fn own_tenant_id(&self) -> Option<TenantId> {
+        self.tenant_id.filter(|id| tenant_named(id.prefix()) == self.tenant)
     }
 
+    /// The same within the tenant that the request's [`TENANT_HEADER`] names, if it has one.
+    pub(crate) fn narrowed_by(self: Arc<Self>, headers: &HeaderMap) -> Result<Arc<Self>, Error> {
+        let Some(header) = headers.get(TENANT_HEADER) else { return Ok(self) };
+        let id: TenantId = header.to_str().unwrap_or("").parse()?;
+        if self.prefixes != [""] {
+            return Err(forbidden());
+        }
+        let (tenant_id, prefixes) = (Some(id), vec![id.prefix().into()]);
+        Ok(Arc::new(Self { tenant_id, prefixes, ..Arc::unwrap_or_clone(self) }))
+    }
+
+    /// The full name of the namespace that its requests call `name`. It need not [cover](Self::covers) that.
+    pub(crate) fn resolve(&self, name: &Name) -> Name {
+        Name::within(self.tenant_id, name.as_str()).expect("a name is valid for every tenant")
+    }
+
+    /// What its replies call the namespace that has this full `name`.
+    pub(crate) fn show(&self, name: &Name) -> Name {
+        if self.tenant_id.is_some() { name.plain() } else { name.clone() }
+    }
+
+    /// Whether it reaches the namespace that has this full `name`.
     pub(crate) fn covers(&self, name: &Name) -> bool {
-        let exception = || beginnings(name.as_str()).find_map(|it| self.exceptions.get(it));
-        self.prefixes.iter().any(|prefix| name.as_str().starts_with(prefix))
+        self.covers_text(name.as_str())
+    }
+
+    pub(super) fn covers_text(&self, name: &str) -> bool {
+        let exception = || beginnings(name).find_map(|it| self.exceptions.get(it));
+        self.prefixes.iter().any(|prefix| name.starts_with(prefix))
             && (self.exceptions.is_empty() || exception() != Some(&false))
     }
 }
 
 /// Whether any name can start with `prefix`. The store may refuse another, which would pass for an outage.
 pub fn may_begin_a_name(prefix: &str) -> bool {
-    ["", ".", ".."].contains(&prefix) || Name::new(prefix).is_ok()
+    let plain = TenantId::split(prefix).1;
+    let digits = prefix.strip_prefix('@').filter(|it| it.bytes().all(|it| it.is_ascii_digit()));
+    ["", ".", ".."].contains(&plain)
+        || Name::new(prefix).is_ok()
+        || digits.is_some_and(|it| format!("{it:0<20}").parse::<TenantId>().is_ok())
 }
 
 pub(super) fn tenant_named(name: &str) -> Tenant {

@@ -1,5 +1,6 @@
 //! What an operator sees of a key file, and how one of its keys is revoked.
 
+use freshet_model::TenantId;
 use jiff::Timestamp;
 use serde::Serialize;
 use toml_edit::{DocumentMut, Item};
@@ -12,6 +13,7 @@ use super::grant::{Access, Grant, KeyDigest, KeyError, KeyId};
 pub struct KeySummary {
     id: String,
     name: String,
+    tenant: Option<TenantId>,
     access: Access,
     namespaces: Option<String>,
     expires: Option<String>,
@@ -26,8 +28,12 @@ fn id_of(digest: &KeyDigest) -> String {
 pub fn list_keys(key_file: &str, now: Timestamp) -> Vec<Result<KeySummary, KeyError>> {
     let summary = |(digest, grant): (KeyDigest, Grant)| KeySummary {
         id: id_of(&digest),
+        tenant: grant.tenant_id,
         access: grant.access,
-        namespaces: (!grant.prefixes.is_empty()).then(|| grant.prefixes.join("*,") + "*"),
+        namespaces: (!grant.prefixes.is_empty()).then(|| {
+            let plain = grant.prefixes.iter().map(|prefix| TenantId::split(prefix).1);
+            Vec::from_iter(plain).join("*,") + "*"
+        }),
         expires: grant.expires.map(|it| it.to_string()),
         state: match grant.access {
             Access::None => "revoked",

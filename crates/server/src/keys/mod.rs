@@ -1,34 +1,41 @@
 //! API keys: who a caller is, and what it may touch.
 //!
+//! A tenant is a random id, which begins the [full name](freshet_model::Name) of each of its namespaces. Its keys'
+//! prefixes begin with that id too. The names in its requests are [resolved](Grant::resolve) to full names, and
+//! those in its replies are [shown](Grant::show) without the id. So no name or prefix that it may be given leads to
+//! another's rows, and nobody need remember who had one before.
+//!
 //! Only a key's SHA-256 is kept. Keys are long and random, so a slow hash would add nothing.
 
+mod earlier_prefixes;
 mod file;
 mod grant;
 mod inventory;
-mod overlap;
+mod new_key;
 pub(crate) mod quotas;
+mod shared_space;
 #[cfg(test)]
 mod tests;
 mod web_page;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use foldhash::HashMap;
+use freshet_api::PrefixHolder;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
-use tokio::sync::Notify;
 
+pub use self::earlier_prefixes::EarlierPrefixes;
 pub(crate) use self::grant::KeyId;
 pub use self::grant::{Access, Grant, KeyError, Scope, may_begin_a_name};
 use self::grant::{KeyDigest, digest, first_word};
 pub use self::inventory::{KeySummary, list_keys, revoke_key};
-pub(crate) use self::overlap::Claim;
-use self::overlap::Prefixes;
+pub use self::new_key::{Directory, Owner};
 pub use self::quotas::Quotas;
+use self::shared_space::Holders;
 use crate::reply::Reply;
 pub(crate) use freshet_governor::Tenant;
 
@@ -44,11 +51,7 @@ pub struct Keys {
     /// The keys that were given as settings, which outlast every key file.
     fixed: Arc<Table>,
     table: Arc<ArcSwap<Table>>,
-    /// Of every key file so far. An entry that is spoiled, cut off or revoked must not open its
-    /// namespaces to a shorter prefix.
-    prefixes: Arc<Mutex<Prefixes>>,
-    /// Told of each key file.
-    pub(crate) loaded: Arc<Notify>,
+    holders: Arc<Mutex<Holders>>,
 }
 
 impl Keys {
@@ -80,8 +83,7 @@ impl Keys {
             anyone: None,
             table: Arc::new(ArcSwap::new(fixed.clone())),
             fixed,
-            prefixes: Arc::default(),
-            loaded: Arc::default(),
+            holders: Arc::default(),
         }
     }
 
@@ -105,38 +107,33 @@ impl Keys {
         // Nobody can tell which of two entries was meant, so neither counts. A setting always does.
         table.retain(|word, _| !repeated.contains(word));
         table.extend(Table::clone(&self.fixed));
-        self.put_in_force(table, &mut self.prefixes.lock(), problems.is_empty());
+        self.put_in_force(table, &mut self.holders.lock(), problems.is_empty());
         problems
     }
 
-    /// Judges the present keys afresh, as if these `claims` had come before them.
-    pub(crate) fn start_from(&self, claims: &BTreeSet<Claim>) {
-        let mut prefixes = self.prefixes.lock();
-        *prefixes = Prefixes::default();
-        prefixes.learn(claims);
-        // A process starts only on a sound file.
-        self.put_in_force(Table::clone(&self.table.load()), &mut prefixes, true);
+    /// Holds the keys to the [`EarlierPrefixes`] that have these names.
+    fn learn<'a>(&self, notes: impl Iterator<Item = &'a str>) {
+        let mut holders = self.holders.lock();
+        holders.learn(notes);
+        self.put_in_force(Table::clone(&self.table.load()), &mut holders, false);
     }
 
-    /// Holds the present keys to further `claims`.
-    pub(crate) fn learn(&self, claims: &BTreeSet<Claim>) {
-        let mut prefixes = self.prefixes.lock();
-        prefixes.learn(claims);
-        self.put_in_force(Table::clone(&self.table.load()), &mut prefixes, false);
+    fn divide_the_shared_space(&self) -> bool {
+        self.table.load().values().any(|(_, grant)| grant.shared_prefixes().next().is_some())
     }
 
-    /// See [`Prefixes::claims`].
-    pub(crate) fn claims(&self) -> [Vec<Claim>; 2] {
-        self.prefixes.lock().claims()
+    /// Who has which prefix in the shared space.
+    pub(crate) fn prefix_holders(&self) -> Vec<PrefixHolder> {
+        self.holders.lock().last_of_each()
     }
 
-    fn put_in_force(&self, mut table: Table, prefixes: &mut Prefixes, is_sound: bool) {
-        prefixes.update(&Vec::from_iter(table.values().map(|(_, grant)| &**grant)), is_sound);
+    fn put_in_force(&self, mut table: Table, holders: &mut Holders, is_sound: bool) {
+        let grants = Vec::from_iter(table.values().map(|(_, grant)| &**grant));
+        holders.update(&grants, is_sound, jiff::Timestamp::now().as_millisecond());
         for (_, grant) in table.values_mut() {
-            Arc::make_mut(grant).exceptions = prefixes.exceptions_to(grant);
+            Arc::make_mut(grant).exceptions = holders.exceptions_to(grant);
         }
         self.table.store(Arc::new(table));
-        self.loaded.notify_one();
     }
 
     /// What the request may do, or its refusal.

@@ -1,6 +1,6 @@
 //! The optional limits of one key, and what the key is using of those that each node counts by itself.
 //!
-//! Keys that share a name share the counts, like all else that a node divides among them.
+//! A tenant's keys share the counts, like all else that a node divides among them.
 
 use std::collections::BTreeMap;
 use std::num::{NonZeroU32, NonZeroU64};

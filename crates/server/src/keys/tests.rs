@@ -1,4 +1,5 @@
-mod handovers;
+mod earlier_customers;
+mod tenants;
 
 use freshet_model::Name;
 

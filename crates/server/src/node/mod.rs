@@ -13,7 +13,7 @@ use freshet_cache::Cache;
 use freshet_cluster::{Cluster, ClusterConfig, JoinError, Transport};
 use freshet_governor::Pool;
 use freshet_host::{Host, Instant};
-use freshet_model::{Error, Name};
+use freshet_model::{Error, Name, TenantId};
 use freshet_namespace::Settings;
 use freshet_ownership::Namespaces;
 use http::header::CACHE_CONTROL;
@@ -178,13 +178,16 @@ impl Node {
         mut refusal: Response<Bytes>,
     ) -> Response<Bytes> {
         let grant = self.0.keys.find(&head.headers);
+        let grant = grant.map(|it| it.clone().narrowed_by(&head.headers).unwrap_or(it));
+        let tenant = grant.as_ref().and_then(|it| it.tenant_id);
         let fetched = grant.as_deref().and_then(|grant| self.fetched_change(head, grant));
         let (change, token) = fetched.unzip();
         // What another key tries must not be put down to the change's actor.
         let own = token.as_ref().filter(|it| grant.as_deref().is_some_and(|by| it.serves(by)));
         let completed = own.and_then(|token| token.complete(head));
         let head = completed.as_deref().unwrap_or(head);
-        let endpoint = change.or_else(|| Endpoint::parse(&head.method, head.uri.path()).ok());
+        let endpoint =
+            change.or_else(|| Endpoint::parse(&head.method, head.uri.path(), tenant).ok());
         let asked = (grant.as_deref(), endpoint.as_ref(), token.as_ref());
         let id = self.owner().host.random();
         self.0.records.note_refusal(caller(head, sender), asked, (id, refusal.status().as_u16()));
@@ -299,7 +302,7 @@ impl Node {
             }
             Endpoint::List => Box::pin(self.list(grant, head)).await.unwrap_or_else(Reply::from),
             Endpoint::Prefixes => {
-                Box::pin(listing::claims(self.namespaces())).await.unwrap_or_else(Reply::from)
+                Reply::ok(freshet_api::render_prefixes(&self.0.keys.prefix_holders()))
             }
             Endpoint::Backups => {
                 Box::pin(listing::backups(self.namespaces())).await.unwrap_or_else(Reply::from)
@@ -311,6 +314,9 @@ impl Node {
         let mut reply = self.cover(reply, &authorized).unwrap_or_else(Reply::from);
         if let Some(record) = record.close(&reply, facts) {
             reply = Box::pin(self.0.records.secure(record, reply)).await;
+        }
+        if let Some(location) = reply.location.as_mut().filter(|_| grant.tenant_id.is_some()) {
+            *location = TenantId::remove_all_from(location).into();
         }
         let mut response = reply.into_response();
         add_request_id(&mut response, head, id);

@@ -3,7 +3,8 @@
 use std::num::NonZeroU32;
 
 use freshet_cluster::FORMAT_6;
-use freshet_model::Error;
+use freshet_model::{Error, refuse};
+use freshet_storage::features::FORMAT_8;
 use http::request::Parts as Head;
 
 use super::Node;
@@ -45,7 +46,9 @@ impl Node {
     /// Whether the request's key allows it now.
     pub(crate) fn check_key(&self, head: &Head) -> Result<Authorized, Reply> {
         let grant = self.0.keys.authenticate(&head.headers, || self.owner().host.wall_time())?;
-        let (endpoint, token) = match fetched_token(&head.method, head.uri.path()).transpose()? {
+        let grant = grant.narrowed_by(&head.headers)?;
+        let (method, path) = (&head.method, head.uri.path());
+        let (endpoint, token) = match fetched_token(method, path, grant.tenant_id).transpose()? {
             Some((name, _)) if !grant.covers(&name) => return Err(Reply::forbidden()),
             Some((name, token)) => {
                 let token = self.0.deferrals.open(token, &name, grant.tenant)?;
@@ -54,12 +57,13 @@ impl Node {
                 }
                 (Endpoint::Namespace(name, token.operation), Some(Box::new(token)))
             }
-            None => (Endpoint::parse(&head.method, head.uri.path())?, None),
+            None => (Endpoint::parse(method, path, grant.tenant_id)?, None),
         };
         let foreign = matches!(&endpoint, Endpoint::Namespace(name, _) if !grant.covers(name));
         if foreign || !grant.access.includes(endpoint.access()) {
             return Err(Reply::forbidden());
         }
+        self.check_tenants_are_on(&endpoint, &grant)?;
         let authorized =
             Authorized { endpoint, grant, token, lists_ids: self.0.records.lists_ids() };
         self.check_no_delete(&authorized).map(|()| authorized)
@@ -67,9 +71,20 @@ impl Node {
 
     /// The deferred change that the request fetches, if that is one of the key's tenant. It checks no right.
     pub(super) fn fetched_change(&self, head: &Head, grant: &Grant) -> Option<(Endpoint, Token)> {
-        let (name, token) = fetched_token(&head.method, head.uri.path())?.ok()?;
+        let (name, token) = fetched_token(&head.method, head.uri.path(), grant.tenant_id)?.ok()?;
         let token = self.0.deferrals.open(token, &name, grant.tenant).ok()?;
         Some((Endpoint::Namespace(name, token.operation), token))
+    }
+
+    /// An older process can neither read a full name in a message, nor find its namespace in the bucket.
+    fn check_tenants_are_on(&self, endpoint: &Endpoint, grant: &Grant) -> Result<(), Error> {
+        let is_tenants = grant.tenant_id.is_some()
+            || matches!(endpoint, Endpoint::Namespace(name, _) if name.tenant().is_some());
+        if is_tenants && !self.cluster().view().roster.is_on(FORMAT_8) {
+            let name = FORMAT_8.name;
+            refuse!("a tenant needs a feature that is off: run `freshet features --enable {name}`");
+        }
+        Ok(())
     }
 
     fn check_no_delete(&self, authorized: &Authorized) -> Result<(), Reply> {

@@ -6,8 +6,8 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use freshet_api::Returned;
-use freshet_model::Name;
 use freshet_model::request::format_datetime;
+use freshet_model::{Name, TenantId};
 use http::HeaderMap;
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
@@ -59,6 +59,8 @@ struct Line<'a> {
     request_id: Cow<'a, str>,
     key: Option<&'a str>,
     key_id: Option<KeyId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tenant: Option<TenantId>,
     actor: Option<Cow<'a, str>>,
     address: Option<IpAddr>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -167,6 +169,7 @@ impl Record<'_> {
             request_id: given_id.map_or_else(|| self.id.to_string().into(), Cow::from),
             key: self.grant.map(|grant| grant.name.as_str()),
             key_id: self.grant.and_then(|grant| grant.id),
+            tenant: self.grant.and_then(|grant| grant.tenant_id),
             actor: header(ACTOR),
             address: self.address,
             forwarded_for: header(FORWARDED_FOR),

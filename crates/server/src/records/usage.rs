@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_api::Returned;
 use freshet_bucket::{Bucket, Swapped, Tag};
 use freshet_host::Host;
-use freshet_model::Name;
+use freshet_model::{Name, TenantId};
 use freshet_storage::paths;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,9 @@ pub struct UsageLine {
     pub key: String,
     /// `None` on a node that needs no keys.
     pub key_id: Option<String>,
+    /// The key's tenant. Two may have had one name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<TenantId>,
     /// `None` for requests that failed, or that are not to one namespace.
     pub namespace: Option<Name>,
     /// How much.
@@ -141,6 +144,7 @@ impl UsageTables {
         let line = table.lines.entry((grant.id, namespace.cloned())).or_insert_with(|| UsageLine {
             key: grant.name.clone(),
             key_id: grant.id.map(|id| id.to_string()),
+            tenant: grant.own_tenant_id(),
             namespace: namespace.cloned(),
             totals: UsageTotals::default(),
         });

@@ -283,7 +283,7 @@ mod tests {
 
     #[test]
     fn the_largest_floor_of_a_namespace_that_exists_is_smaller_than_that_of_a_deleted_one() {
-        let name = Name::new(&"n".repeat(128)).unwrap();
+        let name = Name::within(Some(freshet_model::TenantId::new(1)), &"n".repeat(128)).unwrap();
         let mut claims = Claims::default();
         claims.add(Epoch(1), 1, u64::MAX);
         let largest = Floor {

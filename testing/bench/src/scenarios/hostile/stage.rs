@@ -292,7 +292,8 @@ pub fn pin_node(cluster: &LocalCluster) -> Result<Vec<usize>> {
 
 fn make_key(binary: &Path, keys_file: &Path, name: &str) -> Result<String> {
     let mut command = std::process::Command::new(binary);
-    command.args(["key", name, "--access=write", "--prefix", name, "--keys-file"]).arg(keys_file);
+    command.args(["key", name, "--access=write", "--allow-overlap", "--prefix", name]);
+    command.arg("--keys-file").arg(keys_file);
     let output = command.output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(String::from_utf8(output.stdout)?.trim().to_owned())
