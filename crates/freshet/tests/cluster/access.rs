@@ -43,8 +43,49 @@ impl Tenants {
         Self { cluster: Cluster::start(2, &flags).await, folder }
     }
 
-    /// Makes a key as an operator would, and waits until both nodes know it.
+    /// Makes a key whose prefixes are in the shared space, where [`Self::create`] puts namespaces.
     pub async fn mint(&self, flags: &str) -> String {
+        let needs_flag = flags.contains("--prefix") && !flags.contains("--allow-overlap");
+        self.mint_as_given(&format!("{flags}{}", if needs_flag { " --shared" } else { "" })).await
+    }
+
+    /// Makes a key whose entry is as a release before tenants' ids would have made it.
+    pub async fn mint_earlier(&self, flags: &str) -> String {
+        let own_file = self.folder.0.path().join("earlier.toml");
+        let key = crate::key_lifecycle::run(&own_file, &format!("key {flags} --shared")).unwrap();
+        let entry = std::fs::read_to_string(&own_file).unwrap();
+        std::fs::remove_file(own_file).unwrap();
+        let is_kept =
+            |line: &&str| !line.starts_with("checksum") && !line.starts_with("allow_overlap");
+        let entry = String::from_iter(entry.split_inclusive('\n').filter(is_kept));
+        let mut file = std::fs::File::options().append(true).open(self.file()).unwrap();
+        std::io::Write::write_all(&mut file, entry.as_bytes()).unwrap();
+        self.until_status(key.trim(), 404).await;
+        key.trim().into()
+    }
+
+    /// Leaves the note that such a release made of the prefix `acme-labs-`, which the keys named `labs` have.
+    pub async fn note_labs(&self, ending: &str) {
+        crate::verify::plant(
+            &self.cluster,
+            &format!("freshet/prefixes/acme-labs--e93bef231394cb26{ending}"),
+            Some(vec![]),
+        )
+        .await;
+    }
+
+    /// The same for the prefix `acme-` of the keys named `acme`.
+    pub async fn note_acme(&self) {
+        crate::verify::plant(
+            &self.cluster,
+            "freshet/prefixes/acme--a048c187ad332b82",
+            Some(vec![]),
+        )
+        .await;
+    }
+
+    /// Makes a key as an operator would, and waits until both nodes know it.
+    pub async fn mint_as_given(&self, flags: &str) -> String {
         let mut command = Command::new(BINARY);
         command.arg("key").args(flags.split(' ')).arg("--keys-file").arg(self.file());
         let key = String::from_utf8(command.output().unwrap().stdout).unwrap().trim().to_owned();
@@ -277,7 +318,7 @@ fn a_key_to_every_namespace_is_made_only_when_asked_for() {
         command.args(["key", "acme", "--keys-file"]).arg(folder.0.path().join("keys.toml"));
         command.args(flags.split(' ')).output().unwrap().status.success()
     };
-    assert!(!makes("--access read") && !makes("--access write"));
+    assert!(!makes("--access read --shared") && !makes("--access write --shared"));
     assert!(!makes("--access metrics --all-namespaces"));
     assert!(makes("--access write --all-namespaces"));
 }
@@ -400,12 +441,8 @@ async fn only_an_admin_sets_a_retention_or_frees_a_copy_of_a_hold_and_no_key_cop
 #[tokio::test]
 async fn a_key_file_with_nested_prefixes_keeps_the_tenants_apart() {
     let tenants = Tenants::start().await;
-    let labs = tenants.mint("labs --access write --prefix acme-labs-").await;
-    let first_file = std::fs::read_to_string(tenants.file()).unwrap();
-    std::fs::write(tenants.file(), "").unwrap();
-    let acme = tenants.mint("acme --access write --prefix acme- --max-namespaces 3").await;
-    let joined = std::fs::read_to_string(tenants.file()).unwrap() + &first_file;
-    std::fs::write(tenants.file(), joined).unwrap();
+    let labs = tenants.mint_earlier("labs --access write --prefix acme-labs-").await;
+    let acme = tenants.mint_earlier("acme --access write --prefix acme- --max-namespaces 3").await;
     let auditor = tenants.mint("auditor --access read --prefix acme- --allow-overlap").await;
     tenants.create(&["acme-a", "acme-labs-1", "acme-labs-2", "acme-z"]).await;
     for node in 0..2 {
@@ -432,32 +469,6 @@ async fn a_key_file_with_nested_prefixes_keeps_the_tenants_apart() {
         }
     }
     send(&tenants.client(0, &acme), "POST", "/v2/namespaces/acme-b", ROWS).await.ok().unwrap();
-}
-
-#[test]
-fn a_prefix_within_or_around_another_tenants_is_refused_unless_it_is_meant() {
-    let folder = Folder::new();
-    let file = folder.0.path().join("keys.toml");
-    for (flags, is_made) in [
-        ("loader --all-namespaces", true),
-        ("acme --prefix acme-", true),
-        ("acme --prefix acme-eu-", true),
-        ("acme-labs --prefix labs- --prefix acme-labs-", false),
-        ("ac --prefix ac", false),
-        ("acmecorp --prefix acmecorp-", true),
-        ("its-auditor --prefix acmecorp-", true),
-        ("acme-labs --prefix acme-labs- --allow-overlap", true),
-        ("rival --prefix rival-", true),
-        ("backup --all-namespaces", true),
-    ] {
-        let before = std::fs::read(&file).unwrap_or_default();
-        let mut command = Command::new(BINARY);
-        command.arg("key").args(flags.split(' ')).args(["--access=write", "--keys-file"]);
-        let output = command.arg(&file).output().unwrap();
-        let is_advised = String::from_utf8_lossy(&output.stderr).contains("--allow-overlap");
-        let is_added = std::fs::read(&file).unwrap() != before;
-        assert_eq!([output.status.success(), is_added, !is_advised], [is_made; 3], "{flags}");
-    }
 }
 
 #[tokio::test]

@@ -163,15 +163,10 @@ async fn erasing_reaches_a_restore_that_was_cut_short_after_a_purge() {
 #[tokio::test]
 async fn erasing_a_tenant_spares_another_whose_prefix_lies_within_its_own() {
     let tenants = Tenants::start().await;
-    tenants.mint("labs --access write --prefix acme-labs-").await;
-    let read = || std::fs::read_to_string(tenants.file()).unwrap();
-    let labs = read();
-    std::fs::write(tenants.file(), "").unwrap();
-    tenants.mint("acme --access write --prefix acme-").await;
-    std::fs::write(tenants.file(), read() + &labs).unwrap();
+    tokio::join!(tenants.note_acme(), tenants.note_labs(""));
+    tenants.mint_earlier("labs --access write --prefix acme-labs-").await;
+    tenants.mint_earlier("acme --access write --prefix acme-").await;
     let cluster = &tenants.cluster;
-    let claims = async || format!("{:?}", cluster.objects("prefixes/").await.unwrap());
-    until_true("it is noted", async || claims().await.matches("/acme-").count() == 2).await;
     tenants.create(&["acme-1", "acme-labs-1"]).await;
     let report = tool(cluster, "erase --prefix acme- --dry-run").await.ok().stdout;
     assert!(report.starts_with("would erase acme-1\nspared acme-labs-1: "), "{report}");
@@ -213,11 +208,10 @@ async fn erasing_waits_for_no_lifted_hold_that_it_has_yet_to_purge() {
 #[tokio::test]
 async fn an_erasure_spares_what_two_tenants_share_and_fails_until_that_is_erased_too() {
     let tenants = Tenants::start().await;
-    tenants.mint("acme --access write --prefix acme-").await;
+    tokio::join!(tenants.note_acme(), tenants.note_labs(".shared"));
+    tenants.mint_earlier("acme --access write --prefix acme-").await;
     tenants.mint("labs --access write --prefix acme-labs- --allow-overlap").await;
     let (cluster, folder) = (&tenants.cluster, Folder::new());
-    let claims = async || format!("{:?}", cluster.objects("prefixes/").await.unwrap());
-    until_true("it is noted", async || claims().await.matches("/acme-").count() == 2).await;
     tenants.create(&["acme-1", "acme-labs-1"]).await;
     let archive = folder.0.path().display();
     tool(cluster, &format!("backup --to {archive}")).await.ok();

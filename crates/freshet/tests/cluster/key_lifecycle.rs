@@ -12,14 +12,14 @@ use crate::fixture::{BINARY, Cluster, Folder, settled, until_true};
 use crate::probes::secure;
 
 /// The output of a command about the key `file`, or its complaint.
-fn run(file: &Path, line: &str) -> Result<String, String> {
+pub fn run(file: &Path, line: &str) -> Result<String, String> {
     let mut command = Command::new(BINARY);
     let output = command.args(line.split(' ')).arg("--keys-file").arg(file).output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     if output.status.success() { Ok(text) } else { Err(text) }
 }
 
-fn ids(listing: &str) -> Vec<String> {
+pub fn ids(listing: &str) -> Vec<String> {
     listing.lines().filter(|it| it.contains(" active")).map(|it| it[..12].into()).collect()
 }
 
@@ -180,21 +180,14 @@ fn a_clients_key_in_the_environment_does_not_become_the_admins() {
 #[tokio::test]
 async fn a_deleted_entrys_prefix_passes_to_another_tenant_only_on_purpose_even_after_a_restart() {
     let tenants = Tenants::start().await;
-    let labs = tenants.mint("labs --access write --prefix acme-labs-").await;
+    tenants.note_labs("").await;
     tenants.create(&["acme-1", "acme-labs-1"]).await;
     let status = async |key: &str, name: &str| {
         let client = tenants.client(0, key);
         settled(async || client.metadata(name).await).await.status
     };
-    assert_eq!(status(&labs, "acme-labs-1").await, 200);
-    std::fs::write(tenants.file(), "").unwrap();
-    let heir = tenants.mint("heir --access write --prefix acme-labs-").await;
-    assert_eq!(status(&heir, "acme-labs-1").await, 403);
-    let heirs_entry = std::fs::read_to_string(tenants.file()).unwrap();
-    std::fs::write(tenants.file(), "").unwrap();
-    let acme = tenants.mint("acme --access write --prefix acme-").await;
-    let both = std::fs::read_to_string(tenants.file()).unwrap() + &heirs_entry;
-    std::fs::write(tenants.file(), both).unwrap();
+    let heir = tenants.mint_earlier("heir --access write --prefix acme-labs-").await;
+    let acme = tenants.mint_earlier("acme --access write --prefix acme-").await;
 
     tenants.cluster.node(0).terminate().await;
     tenants.cluster.node(0).start().await.unwrap();
@@ -437,11 +430,9 @@ async fn a_key_that_may_not_delete_drops_no_attribute_by_a_copy() {
 #[tokio::test]
 async fn a_departed_tenants_prefix_stays_closed_after_a_restore_into_a_new_bucket() {
     let ((old, new), folder) = (futures::join!(Tenants::start(), Tenants::start()), Folder::new());
-    old.mint("labs --access write --prefix acme-labs-").await;
+    old.note_labs("").await;
     old.create(&["acme-labs-1"]).await;
-    until_true("it is noted", async || !old.cluster.objects("prefixes/").await.unwrap().is_empty())
-        .await;
-    let acme = new.client(0, &new.mint("acme --access write --prefix acme-").await);
+    let acme = new.client(0, &new.mint_earlier("acme --access write --prefix acme-").await);
     let archive = folder.0.path().display();
     crate::tool::tool(&old.cluster, &format!("backup --to {archive}")).await.ok();
     crate::tool::tool(&new.cluster, &format!("restore --from {archive}")).await.ok();

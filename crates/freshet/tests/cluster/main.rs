@@ -56,6 +56,7 @@ mod slow_link;
 mod status_command;
 mod stored_buckets;
 mod table;
+mod tenant_ids;
 mod text_edges;
 mod text_index;
 mod tool;
