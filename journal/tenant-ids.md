@@ -35,7 +35,14 @@ So the notes are frozen. Nothing makes one, nothing counts a handover, and two r
 
 What is given up: an entry that is written into the shared space *by hand* from now on is remembered only while a process runs, or while it stays in the file.
 
+## How the upgrade was checked
+
+Two nodes of 78f40ed8 were given seven key files in turn. Each had 300 families of four names and four nested prefixes, whose entries were added, revoked and deleted at random, with and without `inherits` and `allow_overlap`.
+Then each key was tried on each prefix, about 3,100 pairs a run, before and after a rolling upgrade. In eight runs, none of 24,484 pairs was newly open. Five were newly closed, in two families where a name had come back to a prefix that it had handed over. A `--shared` key reaches those.
+In the same runs, an older node gave a new tenant's key a 403 and an empty listing, and started on its file.
+
 ## Wrong guesses
 
+- The two rules were thought to keep every key's reach. The random files showed 12 pairs of 3,196 newly closed, since an entry that had been shut out of a prefix counted as its holder. Then they showed one of 9,292 newly *open*: the heir of a key that only read.
 - The first version left the id in the address of a deferred change if the request had picked its tenant by the header, so that a fetch without the header would work. But the fetch resolves the source of a copy, which would then have been a name in the shared space. Now such a fetch fails.
 - The script of the heir's bug ends by expecting a 403. With ids the old name is a new tenant, which has no such namespace, so it gets a 404. A 403 would need just the memory of prefixes that this design removes.

@@ -92,8 +92,12 @@ impl Holders {
     /// Whether the names under `prefix` were noted as those of other customers, none of whom still writes.
     fn is_abandoned_by_others(&self, grant: &Grant, prefix: &str) -> bool {
         let is_noted = |terms: &Terms| terms.handovers.is_some();
+        // Those that only read, as a support desk may, neither close a prefix nor pass it on.
+        let counts = |(tenant, terms): (&Tenant, &Terms)| {
+            is_noted(terms) && (!terms.is_present || terms.writes || *tenant == grant.tenant)
+        };
         let mut around = beginnings(prefix).filter_map(|it| self.0.get(it));
-        around.find(|holders| holders.values().any(is_noted)).is_some_and(|holders| {
+        around.find(|holders| holders.iter().any(counts)).is_some_and(|holders| {
             let mut noted = last(holders).filter(|(_, terms)| is_noted(terms));
             !noted.any(|(tenant, terms)| terms.writes || grant.is_or_inherits(*tenant))
         })

@@ -78,6 +78,13 @@ fn an_entry_that_is_shut_out_of_a_prefix_closes_it_to_nobody() {
 }
 
 #[test]
+fn a_reader_passes_on_nothing_of_the_customer_whose_names_it_reads() {
+    let notes = [("a.", "old", ""), ("a.b.", "desk", "")];
+    let desk = Grant::new("desk", Access::Read, prefixes(&["a.b."])).unwrap();
+    assert!(!last_reaches(&notes, &[&desk, &heir("new", "desk", &["a.b."])], "a.b.1"));
+}
+
+#[test]
 fn an_overlap_that_was_allowed_stays_open() {
     let (outer, labs) =
         (writer("outer", &["a-"]), writer("labs", &["a-b-"]).allowing_overlap(true));
