@@ -14,8 +14,8 @@ use freshet_format::{DecodeError, Feature, Unsupported, envelope};
 use freshet_host::Host;
 use futures::future::join_all;
 
-use super::challenge::{self, Verdict};
-use super::roster_floor;
+use super::locality::{self, Verdict};
+use super::{pulse, roster_floor};
 use crate::{ROSTER_KEY, Roster, RosterVersion, Secret, Transport};
 
 /// How long each member of the copied roster has to answer.
@@ -108,13 +108,13 @@ async fn check_not_in_use(
     copied: &Roster,
     force: bool,
 ) -> Result<(), AdoptError> {
-    let challenge = host.random();
-    challenge::write(bucket, challenge).await?;
+    let token = host.random();
+    bucket.put(&pulse::key(token), pulse::body(0)).await?;
     let questions = copied.members.iter().map(|member| {
-        host.timeout(MAX_WAIT, challenge::ask(transport, member, &copied.secret, challenge))
+        host.timeout(MAX_WAIT, locality::ask(transport, (member, &copied.secret), token, None))
     });
     let verdicts = join_all(questions).await;
-    challenge::delete(bucket, challenge).await;
+    pulse::delete(host, bucket, token).await;
 
     let mut is_copy = copied.location != bucket.location();
     for (member, verdict) in copied.members.iter().zip(verdicts) {

@@ -8,49 +8,57 @@
 //! The guarantee: a member gets no call from a process but that question, until it is known to share
 //! the store. That holds for the members of later rosters too, which replication may have brought.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use super::messages::Reply;
-use super::state::{Shared, Trust};
-use super::{challenge, pulse};
-use crate::{Incarnation, JoinError};
+use super::messages::{Reply, Request};
+use super::pulse;
+use super::state::Shared;
+use crate::{CallError, Incarnation, JoinError, Member, Secret, Service, Transport, Wire};
 
 /// How many members a starting process asks at once. One answer is enough.
 const MAX_ASKED: usize = 3;
 /// If none answers in this time the process starts anyway: they may all be dead.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 
-/// Says whether our store holds the object at `key`, which the `asker` has written to its own.
-pub(super) async fn answer(shared: &Shared, key: &str, asker: Option<Incarnation>) -> Reply {
+/// What a member says of the store on which it was asked to find a pulse.
+pub(super) enum Verdict {
+    /// It knows that these members share the store too.
+    SameStore {
+        confirmed: Vec<Incarnation>,
+    },
+    OtherStore,
+}
+
+/// Asks `member` to find the pulse of the process `first_token`, which it may know as `me`.
+pub(super) async fn ask(
+    transport: &dyn Transport,
+    (member, secret): (&Member, &Secret),
+    first_token: u64,
+    me: Option<Incarnation>,
+) -> Result<Verdict, CallError> {
+    let request = Request::ReadPulse { first_token, me }.encode();
+    match Reply::decode(&transport.call(member, secret, Service::Cluster, request).await?) {
+        Ok(Reply::PulseFound { confirmed }) => Ok(Verdict::SameStore { confirmed }),
+        Ok(Reply::PulseAbsent) => Ok(Verdict::OtherStore),
+        _ => Err(CallError::NoReply("it could not read the bucket".into())),
+    }
+}
+
+/// Says whether our store holds the pulse that the `asker` has written to its own. It changes nothing.
+pub(super) async fn answer(shared: &Shared, first_token: u64, asker: Option<Incarnation>) -> Reply {
     // Only a write to this store, or to one that is replicated into it, puts the asker in our roster.
     // In the second case we are on the copy, which the asker's roster never mentions.
     if asker.is_none_or(|asker| shared.view.load().member(asker).is_none()) {
-        match shared.bucket.get(key).await {
+        match shared.bucket.get(&pulse::key(first_token)).await {
             Ok(Some(_)) => {}
-            Ok(None) => return Reply::ChallengeAbsent,
+            Ok(None) => return Reply::PulseAbsent,
             Err(_) => return Reply::Declined,
         }
     }
-    Reply::ChallengeFound { confirmed: shared.lock().0.confirmed.iter().copied().collect() }
-}
-
-/// Answers a peer that doubts its store, and has written the challenge `token` there since.
-pub(super) async fn vouch(shared: &Arc<Shared>, token: u64) -> Reply {
-    let key = challenge::key(token);
-    // In the other order, we could find our pulse in the original and then the challenge in the copy.
-    let reply = match answer(shared, &key, None).await {
-        // That stops the peer for good, so one bad read must not bring it about.
-        Reply::ChallengeAbsent => answer(shared, &key, None).await,
-        reply => reply,
-    };
-    // Nor must it be our own store that is the copy.
-    let has_stopped = shared.lock().0.trust == Trust::Lost;
-    let is_sound = !has_stopped && matches!(pulse::check(shared).await, Ok(true));
-    if is_sound { reply } else { Reply::Declined }
+    Reply::PulseFound { confirmed: shared.lock().0.confirmed.iter().copied().collect() }
 }
 
 /// Before joining: fails if a member of the roster turns out to run on another store.
@@ -75,7 +83,7 @@ pub(super) async fn check(shared: &Shared, own_address: &str) -> Result<(), Join
     let Ok(Some(stranger)) = shared.host.timeout(MAX_WAIT, find_stranger).await else {
         return Ok(());
     };
-    pulse::delete(shared).await;
+    pulse::delete(&shared.host, &shared.bucket, shared.first_token).await;
     let evidence = format!("its member {} runs on another store", stranger.name);
     Err(JoinError::copied(&shared.bucket.location(), &evidence))
 }

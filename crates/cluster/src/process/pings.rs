@@ -56,7 +56,7 @@ pub(super) async fn ping(shared: &Shared, peer: Incarnation, limit: Duration) ->
         }
         return false;
     };
-    shared.hear_of(version);
+    shared.hear_from_peer(version);
     if let Some(uptime) = uptime {
         compare_clocks(shared, peer, uptime, sent);
     }

@@ -8,12 +8,8 @@
 //! than it has saved. It also [reads](check) the pulse before it acknowledges a change, so it acknowledges
 //! none in that second. No request can tell a copy that is exactly current from the original.
 //!
-//! A copy may also lack the pulses, and then looks like the original after somebody deleted them. So a
-//! process that misses its pulse serves nothing until it finds that again, or until a peer *vouches* for
-//! the store, by finding both its own pulse and a new object of ours there. If none can tell, it is enough
-//! that the store has [recorded](super::retired_pulses) our latest count when it deleted the pulse.
-//!
-//! A copy that was made while the pulse stood still has the latest count. See [`super::absence`].
+//! A pulse that is missing or damaged shows nothing, since it is deleted once its process seems dead. It is
+//! written anew as soon as the roster is found sound, which that of a copy from before our start is not.
 //!
 //! The object also shows which store the process runs on. See [`super::locality`].
 
@@ -23,15 +19,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Precondition, Tag, Unreachable};
 use freshet_format::envelope::{self, Stored};
-use freshet_host::Instant;
+use freshet_host::{Host, Instant};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
-use super::challenge::Verdict;
-use super::inquiry::ask_peers;
-use super::messages::Request;
+use super::reader;
 use super::state::Shared;
-use super::{absence, reader, retired_pulses};
 use crate::PULSES_PREFIX;
 
 /// Google Cloud Storage takes one write a second to a key.
@@ -43,9 +36,6 @@ const READS_BEFORE_STOPPING: usize = 2;
 const DELETE_LIMIT: Duration = Duration::from_secs(2);
 /// Between the reads that changes wait for. With the bucket's time limit it bounds those in flight.
 const CHECK_SPACING: Duration = Duration::from_millis(10);
-
-const MISSING: &str = "this process's pulse is gone, and no peer has its own. If the endpoint leads \
-    to a copy of the bucket, mend that. If `roster-pulses/` was only deleted, restart any one process";
 
 #[derive(Serialize, Deserialize)]
 struct Beat {
@@ -68,24 +58,8 @@ pub fn is_pulse_key(listed: &str) -> bool {
     token.is_some_and(|token| key(token) == listed)
 }
 
-/// How far one process's pulse had come: its token and its count. Unlike the roster's secret, it tells
-/// the store on which that process ran from a copy that was made earlier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PulseMark(u64, u64);
-
-impl PulseMark {
-    pub(super) fn latest(shared: &Shared) -> Self {
-        Self(shared.first_token, shared.lock().0.pulse.saved)
-    }
-
-    /// Whether `bucket` shows that the pulse came this far there.
-    pub async fn is_in(self, bucket: &Bucket) -> Result<bool, Unreachable> {
-        let Self(token, count) = self;
-        match bucket.get(&key(token)).await? {
-            Some(it) => Ok(envelope::decode::<Beat>(&it.body).is_ok_and(|it| it.count >= count)),
-            None => retired_pulses::has(bucket, &key(token), count).await,
-        }
-    }
+pub(super) fn body(count: u64) -> Bytes {
+    envelope::encode(&Beat { count, lease: Duration::ZERO })
 }
 
 /// What a process knows of its own object.
@@ -98,7 +72,7 @@ pub(super) struct Pulse {
     is_to_be_replaced: bool,
 }
 
-/// The store holds an older count than it did, or has none and is not that of our peers.
+/// The store holds an older count than it did.
 struct WentBack;
 
 impl Pulse {
@@ -113,7 +87,6 @@ impl Pulse {
     }
 
     pub(super) async fn run(mut self, shared: Arc<Shared>) {
-        absence::begin_watching(&shared);
         loop {
             let pause =
                 if std::mem::take(&mut self.is_to_be_replaced) { RETRY_PAUSE } else { PERIOD };
@@ -128,10 +101,8 @@ impl Pulse {
         let key = key(shared.first_token);
         self.sent += 1;
         let when = self.tag.clone().map_or(Precondition::Absent, Precondition::Matches);
-        let beat = envelope::encode(&Beat { count: self.sent, lease: Duration::ZERO });
-        if let Ok(tag) = shared.bucket.put_once(&key, beat, when).await {
+        if let Ok(tag) = shared.bucket.put_once(&key, body(self.sent), when).await {
             self.go_on_from(shared, self.sent, Some(tag));
-            absence::note_beat(shared);
             return Ok(());
         }
         // Most likely an attempt of ours was saved, and its reply was lost. A replica may refuse all writes.
@@ -144,20 +115,8 @@ impl Pulse {
                 Some(beat) if beat.count >= saved => beat.count,
                 Some(_) => continue,
                 None if self.tag.is_none() => saved,
-                None => {
-                    shared.miss_pulse();
-                    let is_retired = || retired_pulses::has(&shared.bucket, &key, saved);
-                    let verdicts = ask_peers(shared, Request::Vouch).await.into_iter();
-                    match verdicts.max_by_key(|it| matches!(it, Verdict::OtherStore)) {
-                        Some(Verdict::SameStore { .. }) => saved,
-                        Some(Verdict::OtherStore) => continue,
-                        None if is_retired().await.unwrap_or(false) => saved,
-                        None => {
-                            reader::report(MISSING);
-                            return Ok(());
-                        }
-                    }
-                }
+                None if reader::read(shared).await => saved,
+                None => return Ok(()),
             };
             self.is_to_be_replaced = is_missing;
             self.go_on_from(shared, count, found.map(|object| object.tag));
@@ -167,8 +126,7 @@ impl Pulse {
     }
 
     fn go_on_from(&mut self, shared: &Shared, count: u64, tag: Option<Tag>) {
-        let checks = &mut shared.lock().0.pulse;
-        (checks.saved, checks.missing_since, self.tag) = (count, None, tag);
+        (shared.lock().0.pulse.saved, self.tag) = (count, tag);
     }
 }
 
@@ -196,19 +154,9 @@ async fn read_at(shared: Arc<Shared>, due: Instant) -> Result<bool, Unreachable>
     Ok(beat.is_some_and(|beat| beat.count >= saved))
 }
 
-pub(super) async fn delete(shared: &Shared) {
-    let keys = [key(shared.first_token)];
-    if !matches!(shared.host.timeout(DELETE_LIMIT, shared.bucket.delete(&keys)).await, Ok(Ok(()))) {
+pub(super) async fn delete(host: &Host, bucket: &Bucket, token: u64) {
+    let keys = [key(token)];
+    if !matches!(host.timeout(DELETE_LIMIT, bucket.delete(&keys)).await, Ok(Ok(()))) {
         tracing::debug!("could not delete the pulse");
     }
-}
-
-/// Deletes the `pulses` of processes that seem dead, which are given by key and body. Their counts are
-/// recorded first, in case they are not.
-pub async fn retire_pulses(bucket: &Bucket, pulses: &[(String, Bytes)]) -> Result<(), Unreachable> {
-    let count = |(key, body): &(String, Bytes)| {
-        Some((key.clone(), envelope::decode::<Beat>(body).ok()?.count))
-    };
-    retired_pulses::add(bucket, pulses.iter().filter_map(count).collect()).await?;
-    bucket.delete(&Vec::from_iter(pulses.iter().map(|(key, _)| key.clone()))).await
 }

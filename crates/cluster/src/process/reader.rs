@@ -80,13 +80,16 @@ pub(super) async fn read(shared: &Shared) -> bool {
     if roster.version < heard_of {
         return distrust(
             shared,
-            "a peer, its floor or a head has seen a newer one: see `freshet adopt --force`",
+            "its floor or a successor has seen a newer one: see `freshet adopt --force`",
         );
     }
     if roster.version < expected {
-        // Or else that one head is wrong, which must not stop the other namespaces.
-        shared.lock().0.expected = roster.version;
-        report("a head names an owner that joined after it: see `freshet adopt --force`");
+        // Or else that head is wrong, or that peer runs on a copy, and neither may stop a sound node.
+        let (mut state, _) = shared.lock();
+        state.expected = roster.version;
+        state.freshness.on_blind_spot();
+        drop(state);
+        report("a peer or a head knows of a newer one: see `freshet adopt --force`");
     }
     shared.take_in(sent, &roster, object.tag);
     true

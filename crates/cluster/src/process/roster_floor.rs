@@ -3,7 +3,7 @@
 //! A node may sleep through its eviction, and through somebody putting an older roster back. It then
 //! reads the very roster that it last knew, and may have no peer left to tell it better. So an owner
 //! acknowledges no change until the floor has the version under which it took its namespace, and a
-//! proof needs a *clearance* beside it: neither the floor nor [a peer](super::peer_versions) shows a version that we lack.
+//! proof needs a *clearance* beside it: the floor shows no version that we lack.
 //!
 //! Nobody swaps the roster without reading the floor first. An old roster that was built on would catch
 //! up with the floor, and would then pass for the latest.
@@ -22,7 +22,6 @@ use freshet_format::envelope::{self, Stored};
 use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
-use super::peer_versions;
 use super::state::Shared;
 use crate::{ROSTER_FLOOR_KEY, ROSTER_KEY, Roster, RosterVersion};
 
@@ -56,11 +55,9 @@ fn usable(object: Option<&Object>, roster: &Roster, seen: RosterVersion) -> Opti
 
 /// Tries for a clearance, beside a read of the roster that is `sent` now. Says whether the floor needs [`replace`].
 pub(super) async fn clear(shared: &Shared, sent: Instant) -> Result<bool, Unreachable> {
-    let (floor, of_peers) = peer_versions::ask_beside(shared, read(shared)).await;
-    let floor = floor?;
-    match floor.max(of_peers) {
-        Some(version) if version > shared.view.load().roster.version => shared.hear_of(version),
-        _ => shared.clear(&mut shared.lock().0, sent),
+    let floor = read(shared).await?;
+    if floor <= Some(shared.view.load().roster.version) {
+        shared.clear(&mut shared.lock().0, sent);
     }
     Ok(floor.is_none())
 }

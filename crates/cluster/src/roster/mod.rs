@@ -59,9 +59,6 @@ pub const ROSTER_FLOOR_KEY: &str = "roster-floor";
 /// Where each process keeps the small object that it swaps once a second.
 pub const PULSES_PREFIX: &str = "roster-pulses/";
 
-/// Where the last counts are kept of the pulses that were deleted as dead.
-pub(crate) const RETIRED_PULSES_KEY: &str = "roster-retired";
-
 /// Where the namespaces' heads are. They name this roster's members, so they must not outlive it.
 pub const HEADS_PREFIX: &str = "heads/";
 

@@ -2,8 +2,7 @@
 //!
 //! A running process changes its pulse once a second. The node that has been a member for longest reads
 //! them all once an hour, and deletes those that have not changed since its last look. A process that was
-//! only paused for that long writes its pulse again, once a peer that has its own has vouched for the store,
-//! or it has found the record of that deletion.
+//! only paused for that long writes its pulse again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Listed};
-use freshet_cluster::{PULSES_PREFIX, is_pulse_key, retire_pulses};
+use freshet_cluster::{PULSES_PREFIX, is_pulse_key};
 use freshet_model::Error;
 use freshet_namespace::Context;
 use freshet_storage::errors::unreachable;
@@ -50,10 +49,9 @@ async fn delete_unchanged(bucket: &Bucket, last: &Versions) -> Result<Versions, 
     let listed = stream::iter(listed.into_iter().filter(|it| is_pulse_key(&it.key)));
     let seen: Versions = listed.map(read).buffered(CONCURRENT_READS).try_collect().await?;
     let unchanged = seen.iter().filter(|(key, body)| last.get(*key) == Some(*body));
-    let dead = Vec::from_iter(unchanged.map(|(key, body)| (key.clone(), body.clone())));
-    // If not even ours has changed, the bucket takes no writes. Nobody would be left to vouch for it.
-    if (1..seen.len()).contains(&dead.len()) {
-        retire_pulses(bucket, &dead).await.map_err(unreachable)?;
+    let dead = Vec::from_iter(unchanged.map(|(key, _)| key.clone()));
+    if !dead.is_empty() {
+        bucket.delete(&dead).await.map_err(unreachable)?;
     }
     Ok(seen)
 }

@@ -203,7 +203,7 @@ impl Fence {
         let context = self.context();
         let floor = context.persist(|| self.floor.catch_up());
         let store = context
-            .persist(|| async { context.cluster.is_store_trusted().await.map_err(unreachable) });
+            .persist(|| async { context.cluster.is_on_same_store().await.map_err(unreachable) });
         let roster = context.persist(|| async {
             context.cluster.raise_floor(self.first_roster).await.map_err(unreachable)
         });
