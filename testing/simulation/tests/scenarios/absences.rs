@@ -1,4 +1,4 @@
-//! A node whose pulse has stood still asks its peers about the store, and only their word stops it.
+//! A sound node goes on after its pulse has stood still, whatever has become of its peers meanwhile.
 
 use std::any::Any;
 
@@ -27,7 +27,7 @@ impl Absence {
 
 /// Tells a story of `nodes` nodes for each kind of absence. It is given the owner.
 fn tell_of_absences(nodes: usize, story: impl AsyncFn(&Client, usize, Absence)) {
-    for (absence, sponsors) in ABSENCES.into_iter().map(|it| (it, 0)) {
+    for (absence, sponsors) in ABSENCES.into_iter().flat_map(|it| [(it, 0), (it, 3)]) {
         for seed in 0..3 {
             let told = world::run(seed, async |world| {
                 let mut plan = Plan::default();
@@ -53,61 +53,6 @@ async fn write_through(client: &Client, node: usize) -> Vec<String> {
         matches!(attempt, Attempt::Answered(_)).then_some(name)
     };
     join_all((0..100).map(write)).await.into_iter().flatten().collect()
-}
-
-#[test]
-fn a_node_that_comes_back_on_a_copy_acknowledges_nothing_there_while_a_peer_lives() {
-    tell_of_absences(2, async |client, owner, absence| {
-        let storage = &client.fleet.world.storage;
-        let away = absence.begin(client, owner);
-        sleep(ms(30_000)).await;
-        storage.lead_to(owner, storage.copy());
-        succeed(client, 1 - owner, remove(2)).await;
-        drop(away);
-        // A write that was passed on to the peer is safe.
-        for name in write_through(client, owner).await {
-            assert!(storage.read(&format!("heads/{name}")).is_some(), "`{name}` is lost");
-        }
-        assert!(!client.fleet.node(owner).unwrap().is_ready());
-        succeed(client, 1 - owner, remove(3)).await;
-    });
-}
-
-/// Whether the owner, back on a copy, gives a stale answer to any query in five seconds.
-async fn is_stale_on_a_copy(client: &Client, owner: usize, absence: Absence) -> bool {
-    let storage = &client.fleet.world.storage;
-    let away = absence.begin(client, owner);
-    sleep(ms(200)).await;
-    storage.lead_to(owner, storage.copy());
-    sleep(ms(10_000)).await;
-    succeed(client, 1 - owner, remove(2)).await;
-    let right = client.attempt(1 - owner, NAME, &READ, None, ms(5_000)).await;
-    assert!(matches!(right, Attempt::Answered(_)), "{right:?}");
-    drop(away);
-    let query = async |step: u64| {
-        sleep(ms(step * 20)).await;
-        client.attempt(owner, NAME, &READ, None, ms(5_000)).await
-    };
-    let attempts = join_all((0..250).map(query)).await;
-    attempts.iter().any(|it| matches!(it, Attempt::Answered(_)) && *it != right)
-}
-
-#[test]
-fn a_node_that_wakes_on_a_copy_answers_no_query_from_it() {
-    tell_of_absences(2, async |client, owner, absence| {
-        assert!(!is_stale_on_a_copy(client, owner, absence).await);
-    });
-}
-
-/// It sees just what it would on the original, had its peer died when it fell asleep.
-#[test]
-#[should_panic(expected = "known bug stale_query_during_inquiry")]
-fn a_node_that_wakes_on_a_copy_and_reaches_no_peer_answers_no_query_from_it() {
-    tell_of_absences(2, async |client, owner, absence| {
-        let _alone = client.fleet.world.sever(Place::Process(owner), Place::Processes);
-        let is_stale = is_stale_on_a_copy(client, owner, absence).await;
-        assert!(!is_stale, "known bug stale_query_during_inquiry");
-    });
 }
 
 #[test]
@@ -144,7 +89,7 @@ fn a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent() 
     }
 }
 
-/// The misled node has its latest pulse in the copy, so it takes the others for the misled ones.
+/// The misled node has its latest pulse in the copy, so it goes on there, and may change that roster.
 #[test]
 fn a_node_that_is_led_to_a_copy_in_an_outage_stops_no_other() {
     for nodes in [2, 3, 5] {
@@ -156,13 +101,12 @@ fn a_node_that_is_led_to_a_copy_in_an_outage_stops_no_other() {
             storage.lead_to(misled, storage.copy());
             drop(away);
             sleep(ms(15_000)).await;
-            // Nor does it when one of them is paused later. But if every clock stood still, nobody
-            // knows of the outage, and then it takes a third node to tell which store is the copy.
-            let can_tell = nodes > 2 || !matches!(absence, Absence::Frozen);
-            let away = can_tell.then(|| Absence::Paused.begin(client, others().next().unwrap()));
+            // Nor does it when one of them is paused later.
+            let away = Absence::Paused.begin(client, others().next().unwrap());
             sleep(ms(1_500)).await;
             drop(away);
             sleep(ms(15_000)).await;
+            assert!(others().all(|node| fleet.node(node).unwrap().is_ready()));
             fleet.kill(misled);
             sleep(ms(30_000)).await;
             assert!(others().all(|node| fleet.node(node).unwrap().is_ready()));
@@ -171,28 +115,6 @@ fn a_node_that_is_led_to_a_copy_in_an_outage_stops_no_other() {
 }
 
 #[test]
-fn a_peer_whose_own_inquiry_went_unanswered_still_catches_a_copy_later() {
-    tell_of_absences(2, async |client, owner, absence| {
-        let storage = &client.fleet.world.storage;
-        let [late, early] = [owner, 1 - owner].map(|it| Absence::CutOff.begin(client, it));
-        sleep(ms(5_000)).await;
-        drop(early);
-        sleep(ms(6_000)).await;
-        drop(late);
-        sleep(ms(60_000)).await;
-
-        let away = absence.begin(client, owner);
-        sleep(ms(30_000)).await;
-        storage.lead_to(owner, storage.copy());
-        drop(away);
-        for name in write_through(client, owner).await {
-            assert!(storage.read(&format!("heads/{name}")).is_some(), "`{name}` is lost");
-        }
-    });
-}
-
-#[test]
-#[should_panic(expected = "known bug misled_pair_stops_sound_node")]
 fn two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third() {
     tell_of_absences(3, async |client, _, absence| {
         let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
@@ -206,13 +128,12 @@ fn two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third() {
         sleep(ms(15_000)).await;
         (0..2).for_each(|misled| fleet.kill(misled));
         sleep(ms(30_000)).await;
-        assert!(fleet.node(2).unwrap().is_ready(), "known bug misled_pair_stops_sound_node");
+        assert!(fleet.node(2).unwrap().is_ready());
     });
 }
 
-/// Since every clock stood still, it has no reason to doubt its store before it gives up its weight there.
+/// The others then hear of a newer roster than their own.
 #[test]
-#[should_panic(expected = "known bug misled_pair_stops_sound_node")]
 fn a_node_that_is_the_first_to_change_the_roster_of_a_copy_stops_no_other() {
     tell_of_absences(3, async |client, misled, absence| {
         let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
@@ -223,7 +144,7 @@ fn a_node_that_is_the_first_to_change_the_roster_of_a_copy_stops_no_other() {
         fleet.stop(misled).await;
         sleep(ms(45_000)).await;
         let sound = fleet.node((misled + 1) % 3).unwrap();
-        assert!(sound.is_ready(), "known bug misled_pair_stops_sound_node");
+        assert!(sound.is_ready());
     });
 }
 

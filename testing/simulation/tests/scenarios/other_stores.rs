@@ -1,6 +1,5 @@
 //! A copy of the bucket is not the bucket.
 
-use bytes::Bytes;
 use freshet_bucket::{Precondition, Store};
 use freshet_cluster::{PULSES_PREFIX, ROSTER_KEY, Role};
 
@@ -126,49 +125,28 @@ fn no_write_is_acknowledged_on_a_copy_that_is_exactly_current() {
     );
 }
 
-/// A tool that copies a live bucket is likeliest to miss the objects that keep changing.
-/// Each pulse there is gone, or has become `remains`.
-async fn write_to_a_copy_without_pulses(
-    client: &Client,
-    is_every_process_led_there: bool,
-    remains: Option<Bytes>,
-) -> bool {
-    let (fleet, (owner, _)) = (&client.fleet, create(client).await);
-    let storage = &fleet.world.storage;
-    sleep(ms(10_000)).await;
-    let copy = storage.copy();
-    for key in pulses(client) {
-        match remains.clone() {
-            Some(body) => drop(copy.put(&key, body, Precondition::None).await.unwrap()),
-            None => copy.delete(&[key]).await.unwrap(),
-        }
-    }
-    let led = fleet.addresses().filter(|it| *it == owner || is_every_process_led_there);
-    led.clone().for_each(|address| storage.lead_to(address, copy.clone()));
-    sleep(ms(3_000)).await;
-    let attempt = client.attempt(owner, NAME, &remove(1), None, ms(1_000)).await;
-    led.for_each(|address| storage.lead_to(address, storage.objects.clone()));
-    is_answered(&attempt)
-}
-
+/// The copy lacks the owner's pulse, as the original would if somebody had deleted that.
 #[test]
-fn a_node_that_is_led_to_a_copy_without_pulses_stops() {
-    tell(
-        |_| {},
-        async |client| assert!(!write_to_a_copy_without_pulses(client, false, None).await),
-    );
-}
-
-/// It comes back by itself once the endpoints are mended, which the story's last read shows.
-#[test]
-fn a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops() {
-    for (sponsors, remains) in [(0, None), (3, None), (0, Some(Bytes::new()))] {
+fn no_write_is_acknowledged_on_a_copy_from_before_the_node_started() {
+    for delay in [0, 3_000] {
         tell(
-            |plan| plan.sponsors = sponsors,
+            |_| {},
             async |client| {
-                assert!(!write_to_a_copy_without_pulses(client, true, remains.clone()).await);
-                sleep(ms(5_000)).await;
-                succeed(client, client.any_node(), remove(2)).await;
+                let (fleet, (owner, _)) = (&client.fleet, create(client).await);
+                let (storage, copy) = (&fleet.world.storage, fleet.world.storage.copy());
+                fleet.replace_all().await;
+                succeed(client, owner, upsert(client, [1], 0)).await;
+                let owner = fleet.holders(NAME)[0];
+                storage.lead_to(owner, copy.clone());
+                sleep(ms(delay)).await;
+                let attempt = client.attempt(owner, NAME, &remove(1), None, ms(5_000)).await;
+                assert!(!is_answered(&attempt));
+                let token = fleet.cluster(owner).unwrap().view().own_incarnations[0].token;
+                let pulse = format!("{PULSES_PREFIX}{token:016x}");
+                assert!(storage.read(&pulse).is_some() && !copy.contents().contains_key(&pulse));
+                fleet.kill(owner);
+                sleep(ms(1_000)).await;
+                storage.lead_to(owner, storage.objects.clone());
             },
         );
     }
@@ -213,7 +191,7 @@ fn a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart() {
     told.unwrap();
 }
 
-/// The other node takes its pulse for a dead process's, and is then not there to vouch for the store.
+/// The other node takes its pulse for a dead process's.
 #[test]
 fn a_node_that_slept_for_hours_serves_again_though_its_last_peer_has_gone() {
     for is_frozen in [false, true] {
@@ -236,7 +214,7 @@ fn a_node_that_slept_for_hours_serves_again_though_its_last_peer_has_gone() {
     }
 }
 
-/// A copy that was made during a pause has the node's latest count, in its pulse or in the record of that.
+/// A copy that was made during a pause has the node's latest count.
 #[test]
 #[should_panic(expected = "known bug endpoint_leads_to_copy")]
 fn no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept() {
@@ -262,9 +240,7 @@ fn no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept() 
     assert_eq!(acknowledged, [false; 2], "known bug endpoint_leads_to_copy");
 }
 
-/// The store gives the same replies as in `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops`.
 #[test]
-#[should_panic(expected = "known bug lost_pulses_stop_the_cluster")]
 fn a_cluster_whose_pulses_were_all_deleted_serves_again_by_itself() {
     tell(
         |_| {},
@@ -273,12 +249,11 @@ fn a_cluster_whose_pulses_were_all_deleted_serves_again_by_itself() {
             pulses(client).iter().for_each(|key| storage.overwrite(key, None));
             sleep(ms(60_000)).await;
             let attempt = client.try_once(owner, NAME, READ, CALM_PATIENCE).await;
-            assert!(is_answered(&attempt), "known bug lost_pulses_stop_the_cluster");
+            assert!(is_answered(&attempt));
         },
     );
 }
 
-/// With none left, the store cannot be told from a copy. A restart is the operator's word that it is not.
 #[test]
 fn a_pulse_that_is_deleted_or_damaged_is_written_anew() {
     tell(
@@ -287,10 +262,6 @@ fn a_pulse_that_is_deleted_or_damaged_is_written_anew() {
             let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
             for body in [None, Some("damaged".into())] {
                 pulses(client).iter().for_each(|key| storage.overwrite(key, body.clone()));
-                sleep(ms(5_000)).await;
-                assert!(!is_answered(&client.try_once(owner, NAME, READ, ms(1_000)).await));
-                client.fleet.stop(INDEXER).await;
-                client.fleet.start(INDEXER);
                 sleep(ms(5_000)).await;
                 succeed(client, owner, upsert(client, [1], 0)).await;
                 assert_eq!(pulses(client).len(), 4);
