@@ -3,13 +3,16 @@
 //! If a node vanishes together with a quorum of them, its namespaces wait for evidence of its end. So
 //! they are spread over zones and machines, and at most one shares the node's own, unless there is no
 //! other. While death is presumed, a node with a quorum on its own machine makes no roll calls.
+//!
+//! A process that is alone may name itself. Like any sponsor it is struck only once it has ended, or has
+//! heard of the eviction, and it stops counting before a swap names others.
 
 use std::time::Duration;
 
 use freshet_host::Instant;
 
 use crate::roster::sponsorship::MAX_SPONSORED;
-use crate::{Incarnation, Member, Roster, Sponsorship, View};
+use crate::{Incarnation, Member, Roster, SponsorSettings, Sponsorship, View};
 
 /// With two, any two processes may vanish together and hold up no write.
 pub(super) const QUORUM: usize = 2;
@@ -26,6 +29,7 @@ const COUNTED_AFTER: Duration = Duration::from_secs(1);
 /// What one process wants of sponsors.
 pub(super) struct Wishes {
     count: usize,
+    vouches_when_alone: bool,
     last_request: Instant,
     /// The newest member that we have seen, and when we first did.
     newest: Option<Incarnation>,
@@ -37,9 +41,10 @@ pub(super) struct Wishes {
 }
 
 impl Wishes {
-    pub(super) fn new(count: usize, now: Instant) -> Self {
+    pub(super) fn new(settings: &SponsorSettings, now: Instant) -> Self {
         Self {
-            count,
+            count: settings.count,
+            vouches_when_alone: settings.vouches_when_alone && !settings.presumes_death,
             last_request: now,
             newest: None,
             last_join: now,
@@ -113,6 +118,7 @@ impl Wishes {
             _ if can_wait && !self.is_settled(now) => {
                 record.map(|it| it.sponsors.clone()).unwrap_or_default()
             }
+            _ if self.vouches_when_alone && is_alone(&view.roster, node) => vec![node.incarnation],
             count => choose(&view.roster, node, count),
         }
     }
@@ -142,10 +148,17 @@ pub(super) fn choose(roster: &Roster, node: &Member, count: usize) -> Vec<Incarn
     if is_better { chosen } else { present }.iter().map(|it| it.incarnation).collect()
 }
 
-/// The nodes with weight that have this process as a sponsor, and their records.
+/// Whether every member is in the process of `node`, as an indexer may be.
+fn is_alone(roster: &Roster, node: &Member) -> bool {
+    let is_beside = |it: &Member| it.place.is_some() && it.place == node.place;
+    roster.members.iter().all(|it| it.incarnation == node.incarnation || is_beside(it))
+}
+
+/// The other nodes with weight that have this process as a sponsor, and their records.
 fn served(view: &View) -> impl Iterator<Item = (&Member, &Sponsorship)> {
     let records = view.roster.sponsorships.iter();
-    let ours = records.filter(|it| view.me.is_some_and(|me| it.sponsors.contains(&me)));
+    let ours =
+        records.filter(|it| view.me.is_some_and(|me| it.node != me && it.sponsors.contains(&me)));
     ours.filter_map(|it| Some((view.member(it.node).filter(|node| node.weight > 0)?, it)))
 }
 

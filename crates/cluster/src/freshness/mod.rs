@@ -7,6 +7,7 @@
 //! - **A roll call.** The roster names a few other processes as the node's *sponsors*. A quorum of them,
 //!   called after the ticket was drawn, say that they know of no eviction. Nobody claims an evicted node's
 //!   namespaces until it is [fenced](fencing), which means that no such quorum is left.
+//!   A process that is alone may be [its own sponsor](choice), and then calls nobody.
 //! - **A read of the roster** that shows the node, and was *sent* after the ticket was drawn. A reply may
 //!   have been delayed until after the eviction. It needs a *clearance* beside it, in case an older roster
 //!   was put back.
@@ -39,7 +40,7 @@ pub(crate) use self::roll_call::SponsorCall;
 use self::schedule::Schedule;
 use self::tally::Tally;
 use crate::roster::Change;
-use crate::{FORMAT_5, Incarnation, RosterVersion, Sponsorship, View};
+use crate::{FORMAT_5, Incarnation, RosterVersion, SponsorSettings, Sponsorship, View};
 
 /// A process neither gives nor counts a yes unless a read of the roster this recent has shown it. So
 /// whatever keeps the roster from proving anything, such as an outage, soon stops roll calls too.
@@ -104,7 +105,7 @@ pub(crate) struct Freshness {
 
 /// Evidence.
 impl Freshness {
-    pub(crate) fn new(wanted_sponsors: usize, now: Instant) -> Self {
+    pub(crate) fn new(settings: &SponsorSettings, now: Instant) -> Self {
         Self {
             me: None,
             shown: None,
@@ -113,19 +114,14 @@ impl Freshness {
             woke: Instant::default(),
             has_ended: false,
             sponsored_by: Instant::default(),
-            presumes_death: false,
+            presumes_death: settings.presumes_death,
             frozen_with_us: BTreeSet::new(),
-            wishes: Wishes::new(wanted_sponsors, now),
+            wishes: Wishes::new(settings, now),
             tally: Tally::default(),
             roll_calls: RollCalls::default(),
             schedule: Schedule::new(now),
             fencing: Fencing::default(),
         }
-    }
-
-    /// See [`SponsorSettings::presumes_death`](crate::SponsorSettings::presumes_death).
-    pub(crate) fn presuming_death(self, presumes_death: bool) -> Self {
-        Self { presumes_death, ..self }
     }
 
     /// A newer roster, which the bucket held after `sent`.
@@ -206,13 +202,16 @@ impl Freshness {
     /// Marks this moment, and has its proof asked for.
     pub(crate) fn draw(&mut self, now: Instant) -> Ticket {
         self.wishes.on_request(now);
-        let first_need = if self.can_call(now) {
+        let number = self.roll_calls.draw(now);
+        let first_need = if self.vouch_for_self(number, now) {
+            Need::Nothing
+        } else if self.can_call(now) {
             Need::RollCall
         } else {
             self.schedule.want_proof_at(now);
             Need::RosterRead
         };
-        Ticket { number: self.roll_calls.draw(now), drawn: now, first_need }
+        Ticket { number, drawn: now, first_need }
     }
 
     /// What `ticket` still needs, for a request that has had nothing else to wait for `since` then.
@@ -223,6 +222,7 @@ impl Freshness {
         since: Instant,
         now: Instant,
     ) -> Need {
+        self.vouch_for_self(ticket.number, now);
         if self.covers(me, ticket) {
             return Need::Nothing;
         }
@@ -283,6 +283,18 @@ impl Freshness {
         self.wishes.is_briefly_needed(view, now)
     }
 
+    /// Gives our own yes for the ticket `number`, if that counts. Says whether the ticket has passed.
+    fn vouch_for_self(&mut self, number: u64, now: Instant) -> bool {
+        if let Some(me) = self.me.filter(|_| self.is_own_sponsor() && self.can_call(now)) {
+            self.tally.on_yes(me, number);
+        }
+        number <= self.tally.passed()
+    }
+
+    fn is_own_sponsor(&self) -> bool {
+        self.tally.sponsors().any(|it| Some(it) == self.me)
+    }
+
     fn can_call(&self, now: Instant) -> bool {
         self.has_quorum_of_sponsors() && self.is_fit(now)
     }
@@ -297,7 +309,7 @@ impl Freshness {
 impl Freshness {
     /// A call to send now, whose end goes to [`Self::on_reply`]. Ask again until there is none.
     pub(crate) fn next_call(&mut self, now: Instant) -> Option<SponsorCall> {
-        let me = self.me.filter(|_| self.can_call(now))?;
+        let me = self.me.filter(|_| self.can_call(now) && !self.is_own_sponsor())?;
         self.roll_calls.next(me, &self.tally, now)
     }
 

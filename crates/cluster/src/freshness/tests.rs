@@ -8,7 +8,7 @@ use super::choice::choose;
 use super::{Freshness, Need, SponsorCall, Ticket};
 use crate::roster::Change;
 use crate::roster::tests::{evict, founder, roster_of};
-use crate::{FORMAT_5, Incarnation, Roster, View};
+use crate::{FORMAT_5, Incarnation, Roster, SponsorSettings, View};
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -25,7 +25,8 @@ impl Process {
     fn new(token: u64, sponsors: usize, roster: Roster) -> Self {
         let (name, now) = (founder(token), Instant::after_boot(ms(1_000)));
         let view = View::new(None, roster, Some(name), now);
-        let mut freshness = Freshness::new(sponsors, now);
+        let mut freshness =
+            Freshness::new(&SponsorSettings { count: sponsors, ..Default::default() }, now);
         freshness.on_view(&view, now, now);
         freshness.on_shown(now);
         Self { name, freshness, view, now }

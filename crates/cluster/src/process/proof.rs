@@ -16,9 +16,10 @@ pub(super) fn draw(shared: &Shared) -> Ticket {
     let (ticket, held_until) =
         hurrying_reader(shared, |it, now| (it.draw(now), it.held_until(now)));
     match ticket.first_need {
+        Need::Nothing => {}
+        Need::RollCall if held_until.is_some() => {}
+        Need::RollCall => shared.roll_call_wanted.notify_one(),
         Need::RosterRead => count_wait(),
-        _ if held_until.is_some() => {}
-        _ => shared.roll_call_wanted.notify_one(),
     }
     ticket
 }

@@ -1,8 +1,8 @@
 //! `freshet serve`: a node and an indexer in one process, on a folder or a bucket.
 //!
-//! They join as two ordinary members, so further ones can join at any time. The indexer is the node's
-//! sponsor, so a warm query waits for no store. Both lock folders of their own, which shows a later
-//! process that they have ended, even after a loss of power.
+//! They join as two ordinary members, so further ones can join at any time. Until then the node is its own
+//! sponsor, so a warm query waits for nobody. The lock on its cache folder shows a later process that both
+//! have ended, even after a loss of power.
 
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use freshet_bucket::Bucket;
-use freshet_cluster::read_roster;
+use freshet_cluster::{SponsorSettings, read_roster};
 use freshet_host::{Host, vital};
 use freshet_server::net::NetworkThreads;
 use rustix::process::{Signal, getpid, kill_process};
@@ -66,13 +66,14 @@ pub fn run_combined(arguments: ServeArguments) -> Result<()> {
     if stop_with_stdin {
         vital::thread("stdin", stop_at_end_of_input)?;
     }
-    let (node, evidence) = (Arc::new(node), folder.indexer());
+    let node = Arc::new(node);
     node.clone().member.run(node.task_threads(), node.drain_limit, async move |stop| {
+        let sponsors = SponsorSettings { vouches_when_alone: true, ..node.sponsor_settings() };
         let start = async {
             if has_own_store {
                 follow_move(&node.member.bucket).await?;
             }
-            node.start().await
+            node.start(sponsors.clone()).await
         };
         // The node goes first, since only it can create a cluster.
         let Some(started) = stop.or(start).await? else { return Ok(()) };
@@ -82,9 +83,9 @@ pub fn run_combined(arguments: ServeArguments) -> Result<()> {
             node_has_left.0.send_replace(true);
             Ok(())
         };
-        // The indexer asks the node's port as it joins, and is its sponsor until it has left.
+        // The indexer asks the node's port as it joins, and may be its sponsor until it has left.
         let index = async {
-            let start = indexer.start(NetworkThreads::start(2)?, Some(&evidence));
+            let start = indexer.start(NetworkThreads::start(2)?, sponsors.clone());
             if let Some((server, indexer)) = stop.or(start).await? {
                 greet(&url, &node.member.bucket, key_file);
                 server.run_indexer(indexer, node_has_left.asked()).await;

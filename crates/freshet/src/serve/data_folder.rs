@@ -34,11 +34,6 @@ impl DataFolder {
         self.path.join("cache")
     }
 
-    /// The same evidence for the indexer.
-    pub(super) fn indexer(&self) -> PathBuf {
-        self.path.join("indexer")
-    }
-
     pub(super) fn key_file(&self) -> PathBuf {
         self.path.join("api-key")
     }

@@ -1,10 +1,9 @@
 //! `freshet indexer`: builds and merges segments for the nodes.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use freshet_cluster::{ClusterConfig, Role};
+use freshet_cluster::{ClusterConfig, Role, SponsorSettings};
 use freshet_host::vital;
 use freshet_namespace::Settings;
 use freshet_server::IndexerNode;
@@ -47,7 +46,8 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
     arguments.clone().member.run(workers, Settings::default().drain_limit, async move |stop| {
         send_runtime.send(Handle::current())?;
         let threads = starter.join().expect("starting threads does not panic")?;
-        if let Some((server, indexer)) = stop.or(arguments.start(threads, None)).await? {
+        let sponsors = arguments.member.sponsors.settings(None);
+        if let Some((server, indexer)) = stop.or(arguments.start(threads, sponsors)).await? {
             server.run_indexer(indexer, stop.asked()).await;
         }
         Ok(())
@@ -66,11 +66,10 @@ impl IndexerArguments {
         self.memory.unwrap_or_else(|| process::memory_bytes() / 4)
     }
 
-    /// Its lock on `folder` is evidence for later processes.
     pub(super) async fn start(
         &self,
         threads: NetworkThreads,
-        folder: Option<&Path>,
+        sponsors: SponsorSettings,
     ) -> Result<(Server, IndexerNode)> {
         let memory_bytes = self.memory_bytes();
         let Member { host, bucket, server, threads, config, .. } =
@@ -80,7 +79,7 @@ impl IndexerArguments {
             spare_cores::keep_some_idle(host.clone(), self.member.threads()),
         ));
         // It takes no sponsors, but is one, and gives and leaves evidence.
-        let config = ClusterConfig { sponsors: self.member.sponsors.settings(folder), ..config };
+        let config = ClusterConfig { sponsors, ..config };
         let transport = Arc::new(Peers::new(host.clone(), threads));
         Ok((server, IndexerNode::start(host, bucket, transport, config, memory_bytes).await?))
     }

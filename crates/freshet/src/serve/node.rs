@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use freshet_cache::{Cache, Disk, IoMode, LocalDisk};
-use freshet_cluster::{ClusterConfig, Role};
+use freshet_cluster::{ClusterConfig, Role, SponsorSettings};
 use freshet_host::vital;
 use freshet_namespace::Settings;
 use freshet_server::net::{NetworkThreads, Peers, Server};
@@ -144,7 +144,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         arguments.task_threads(),
         arguments.drain_limit,
         async move |stop| {
-            if let Some(started) = stop.or(arguments.start()).await? {
+            if let Some(started) = stop.or(arguments.start(arguments.sponsor_settings())).await? {
                 arguments.serve(started, &stop).await;
             }
             Ok(())
@@ -169,7 +169,12 @@ impl NodeArguments {
         cache.close().await;
     }
 
-    pub(super) async fn start(&self) -> Result<(Server, Node, Cache)> {
+    /// Call it once, since it locks the cache folder.
+    pub(super) fn sponsor_settings(&self) -> SponsorSettings {
+        self.member.sponsors.settings(self.cache_dir.as_deref())
+    }
+
+    pub(super) async fn start(&self, sponsors: SponsorSettings) -> Result<(Server, Node, Cache)> {
         let memory_bytes = self.memory_bytes();
         check_size(memory_bytes)?;
         self.audit.prepare()?;
@@ -188,7 +193,6 @@ impl NodeArguments {
             max_body_bytes: self.max_body,
             requires_idempotency_key: self.require_idempotency_key,
         };
-        let sponsors = self.member.sponsors.settings(self.cache_dir.as_deref());
         let records = self.audit.settings(config.name.clone());
         let cluster = ClusterConfig { grace: self.grace, sponsors, ..config };
         if self.member.keys_file.is_some() {

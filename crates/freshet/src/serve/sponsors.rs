@@ -18,7 +18,7 @@ const MAX_SPONSORS: i64 = 5;
 #[derive(Clone, clap::Args)]
 pub(super) struct SponsorArguments {
     /// Promise that this process starts only when every earlier one of its name has ended, as under
-    /// systemd or in a StatefulSet.
+    /// systemd or in a StatefulSet. A node that is alone is then its own sponsor.
     // With it, machines that are replaced under the same names need no `freshet fence`. It is off because
     // only the operator can make the promise. Turn it on wherever names are stable. See journal/evidence.md.
     #[arg(long, env = "FRESHET_EXCLUSIVE_NAME", value_name = "BOOL", default_value_t = false)]
@@ -62,6 +62,7 @@ impl SponsorArguments {
             machine: evidence.machine(),
             place: evidence.place(),
             presumes_death: self.presume_dead_after.is_some(),
+            vouches_when_alone: self.exclusive_name,
             evidence: Some(evidence),
         }
     }

@@ -182,3 +182,29 @@ async fn a_lease_is_refused_with_the_step_that_an_upgrade_needs() {
         tool(&cluster, command).await.failed("remove --lease, FRESHET_LEASE or `lease`");
     }
 }
+
+#[tokio::test]
+async fn a_lone_node_with_an_exclusive_name_vouches_for_itself_and_is_replaced_by_its_namesake() {
+    let (cluster, mut table) =
+        (Cluster::start(1, &["--exclusive-name"]).await, Table::new("lone", 8));
+    let client = cluster.client(0);
+    table.upsert(&client, 0..50, 1).await;
+    cluster.indexer(0).kill().await;
+    until_true("it is its own sponsor", async || {
+        let status = client.get("/admin/status").await.unwrap().ok().unwrap();
+        status["nodes"][0]["sponsors"] == serde_json::json!([cluster.node(0).name()])
+    })
+    .await;
+    until_true("a query waits for no read, and makes no call", async || {
+        let counts = async || {
+            let names = ["freshet_proof_waits_total", "freshet_sponsor_calls_total"];
+            join_all(names.map(|name| gauge(&client, name))).await
+        };
+        let before = counts().await;
+        table.check(&client).await;
+        counts().await == before
+    })
+    .await;
+    replace_containers(&cluster, |node| node.wipe().unwrap()).await;
+    check_service(&mut table, &cluster.client(0)).await;
+}

@@ -78,6 +78,8 @@ pub(crate) enum Fault {
     Maroon,
     /// They end and leave no evidence, so an operator must fence them.
     Vanish,
+    /// An owner is left alone, and may be frozen or vanish as the others come back.
+    Solitude,
     /// An old owner does not hear how its handover ended, while its successor takes a write.
     StallHandover,
     /// A follower hears nothing from the owner. This and the next three need a plan with followers.
@@ -190,6 +192,7 @@ impl Strike {
             Fault::OutdateReleasedHead => self.at_owner().outdate_released_head().await,
             Fault::Maroon => self.at_owner().maroon().await,
             Fault::Vanish => self.at_owner().vanish().await,
+            Fault::Solitude => self.at_owner().leave_alone().await,
             Fault::StallHandover => self.stall_handover().await,
             Fault::Deafen | Fault::Strand | Fault::DeafenIntoAmbush | Fault::Mislead => {
                 self.strike_follower(fault).await
@@ -268,6 +271,7 @@ impl Strike {
             | Fault::OutdateReleasedHead
             | Fault::Maroon
             | Fault::Vanish
+            | Fault::Solitude
             | Fault::StallHandover
             | Fault::PauseWithWrite => {
                 unreachable!("these are aimed")

@@ -14,6 +14,7 @@ use crate::world::{Cut, Passage, Phase, Place, Step, ms};
 /// Every other fault has ended by then, and the vanished have been evicted.
 const OPERATORS_PATIENCE: Duration = ms(120_000);
 const MAX_WAIT_FOR_SWAP: Duration = ms(8_000);
+const MAX_WAIT_FOR_SOLITUDE: Duration = ms(12_000);
 /// A process stays fit to answer for this long after its last read of the roster, by its own clock.
 const FIT_FOR: Duration = ms(1_000);
 
@@ -94,6 +95,27 @@ impl Strike {
         .await;
     }
 
+    /// Kills every other process. Around the time when they are back, the owner is marooned, vanishes, or goes on.
+    pub(super) async fn leave_alone(&self) {
+        let (fleet, world, owner) = (&self.fleet, self.world(), self.victim);
+        let is_other = |it: &usize| *it != owner && fleet.computer(*it).is_some();
+        let others = Vec::from_iter(fleet.addresses().filter(is_other));
+        others.iter().for_each(|it| fleet.kill(*it));
+        let vouches = || {
+            world.sponsors_of(owner).is_some_and(|it| it.0 == [owner])
+                && fleet.cluster(owner).is_some_and(|it| it.has_sponsors())
+        };
+        let is_alone = world.wait_for(MAX_WAIT_FOR_SOLITUDE, vouches).await.is_some();
+        metrics::counter!("owners that vouched for themselves").increment(is_alone.into());
+        others.iter().for_each(|it| fleet.start(*it));
+        sleep(world.dice.pick(&[Duration::ZERO, world.dice.millis(0..=2_500)])).await;
+        match world.dice.within(0..=5) {
+            0 => {}
+            1 => self.vanish().await,
+            _ => self.maroon_now(&[owner], ()).await,
+        }
+    }
+
     async fn call_operator(&self) {
         let world = self.world();
         let give_up = world.now() + OPERATORS_PATIENCE;
@@ -125,6 +147,7 @@ impl Strike {
     fn sponsors(&self) -> (Vec<usize>, usize) {
         let (dice, nodes) = (&self.world().dice, self.fleet.node_addresses());
         let (mut sponsors, quorum) = self.world().sponsors_of(self.victim).unwrap_or_default();
+        sponsors.retain(|it| *it != self.victim);
         sponsors.sort_by_cached_key(|it| (nodes.contains(it), dice.bits()));
         (sponsors, quorum)
     }

@@ -36,6 +36,8 @@ pub struct Plan {
     pub indexer_memory_bytes: u64,
     /// How many sponsors a node takes.
     pub sponsors: usize,
+    /// Whether a node that is alone is its own sponsor.
+    pub vouches_when_alone: bool,
     /// Whether evicted processes are soon taken for dead. No clock may then stand still.
     pub presumes_death: bool,
     /// Those that every process has.
@@ -101,6 +103,7 @@ impl Default for Plan {
             indexers: 1,
             indexer_memory_bytes: 1 << 30,
             sponsors: default_sponsors(),
+            vouches_when_alone: false,
             presumes_death: false,
             features: freshet_storage::features::ALL,
             settings: Settings::default(),
@@ -199,6 +202,7 @@ impl Plan {
             nodes: dice.pick(&[1, 2, 3, 3, 3, 4, 5]),
             indexers: dice.pick(&[1, 1, 2]),
             sponsors,
+            vouches_when_alone: dice.chance(0.5),
             presumes_death: sponsors > 0 && dice.chance(0.15),
             settings,
             cache_bytes,

@@ -13,13 +13,14 @@ use crate::world::{Dice, Step, Weather, ms};
 type Theme = fn(Plan, &Dice) -> Plan;
 
 /// Runs with no theme count twice, since only they mix many kinds of fault.
-const THEMES: [(&str, Theme); 14] = [
+const THEMES: [(&str, Theme); 15] = [
     ("none", |plan, _| plan),
     ("none", |plan, _| plan),
     ("moves", moves),
     ("idling", idling),
     ("takeovers", takeovers),
     ("sponsors", sponsors),
+    ("solitude", solitude),
     ("slots", slots),
     ("lifecycles", lifecycles),
     ("indexing", indexing),
@@ -151,6 +152,14 @@ fn sponsors(plan: Plan, dice: &Dice) -> Plan {
         move_gap: dice.chance(0.2).then_some(ms(2_000)),
         ..plan
     }
+}
+
+/// Owners that are left alone and vouch for themselves, and are then joined or replaced.
+fn solitude(plan: Plan, dice: &Dice) -> Plan {
+    let mut plan = aimed_at(&[Step::RosterRead, Step::RosterSwap, Step::Claim], plan, dice);
+    plan.faults.extend([Fault::Solitude; 6]);
+    let (nodes, max_faults_at_once) = (dice.pick(&[2, 2, 3]), dice.pick(&[1, 1, 2]));
+    Plan { sponsors: 3, vouches_when_alone: true, nodes, max_faults_at_once, ..plan }
 }
 
 /// Log slots whose two keys are lost, damaged, late or in doubt, each by itself.

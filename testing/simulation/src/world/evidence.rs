@@ -81,6 +81,7 @@ impl World {
             machine: None,
             place,
             presumes_death: false,
+            vouches_when_alone: false,
             evidence: Some(self.fates.clone()),
         }
     }

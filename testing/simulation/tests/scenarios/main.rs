@@ -34,6 +34,7 @@ mod keys;
 mod late_folds;
 mod late_owners;
 mod links;
+mod lone_nodes;
 mod long_queries;
 mod many_names;
 mod marooned;

@@ -23,6 +23,8 @@ struct Place {
     hardware: Option<String>,
     /// Its token in its cache folder.
     folder: Option<u64>,
+    /// Keeps the places of two processes apart, however little else is known of them.
+    nonce: Option<u64>,
 }
 
 /// What the machine shows, and what the operator has promised.
@@ -48,6 +50,7 @@ impl LocalEvidence {
             process: Process::own(),
             hardware: kernel::hardware_uuid(),
             folder: folder.as_ref().map(Folder::own_token),
+            nonce: Some(rand::random()),
         };
         Self { own, folder, has_exclusive_name, presume_dead_after }
     }
