@@ -62,6 +62,24 @@ pub(super) fn body(count: u64) -> Bytes {
     envelope::encode(&Beat { count, lease: Duration::ZERO })
 }
 
+/// How far one process's pulse had come: its token and its count. Unlike the roster's secret, it tells
+/// the store on which that process ran from a copy that was made earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PulseMark(u64, u64);
+
+impl PulseMark {
+    pub(super) fn latest(shared: &Shared) -> Self {
+        Self(shared.first_token, shared.lock().0.pulse.saved)
+    }
+
+    /// Whether `bucket` shows that the pulse came this far there. It does until an hour after the process has ended.
+    pub async fn is_in(self, bucket: &Bucket) -> Result<bool, Unreachable> {
+        let Self(token, count) = self;
+        let beat = bucket.get(&key(token)).await?.map(|it| envelope::decode::<Beat>(&it.body));
+        Ok(beat.is_some_and(|it| it.is_ok_and(|it| it.count >= count)))
+    }
+}
+
 /// What a process knows of its own object.
 #[derive(Default)]
 pub(super) struct Pulse {

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Tag};
-use freshet_cluster::Incarnation;
+use freshet_cluster::{Incarnation, PulseMark};
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{Damaged, DecodeError, Feature, ObjectId, Unknown, lossless};
 use freshet_model::{Encryption, Error, MetadataUpdate, Name, Overview, Properties};
@@ -196,9 +196,9 @@ pub enum Aspect {
 pub struct Deletion {
     /// See [`freshet_cluster::Roster::cluster_id`].
     pub cluster: u64,
-    /// Nothing reads it, but the heads of older builds have it.
+    /// That of the process which deleted it. A copy that was never adopted has the same id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub pulse: Option<(u64, u64)>,
+    pub pulse: Option<PulseMark>,
     /// The end of the log.
     pub end: Position,
 }

@@ -213,13 +213,14 @@ async fn judge_entries(
     Ok(None)
 }
 
-/// Whether `head` has filled the slot, and has then been deleted in this very cluster, and not in an adopted copy.
+/// Whether `head` has filled the slot, and has then been deleted in this very cluster, and not in a copy.
 async fn was_deleted_here(bucket: &Bucket, head: &Head, slot: Position) -> Result<bool, Error> {
     let deletion = head.deletion.filter(|it| slot < it.end && head.has_filled(slot));
-    let Some(Deletion { cluster, .. }) = deletion else { return Ok(false) };
+    let Some(Deletion { cluster, pulse: Some(pulse), .. }) = deletion else { return Ok(false) };
     let roster = bucket.get(ROSTER_KEY).await.map_err(unreachable)?;
     let roster = roster.and_then(|it| envelope::decode::<Roster>(&it.body).ok());
-    Ok(roster.is_some_and(|roster| roster.cluster_id() == cluster))
+    Ok(roster.is_some_and(|roster| roster.cluster_id() == cluster)
+        && pulse.is_in(bucket).await.map_err(unreachable)?)
 }
 
 /// Whether a listing would hold any of an owner's own `entries`, which are in order, against its `claims`.

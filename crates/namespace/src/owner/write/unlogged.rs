@@ -310,7 +310,8 @@ async fn swap(
     if is_deletion {
         overdue::check_deletion(tenure, &head)?;
         let cluster = tenure.context.cluster.view().roster.cluster_id();
-        head.deletion = Some(Deletion { cluster, pulse: None, end: paused.end });
+        let pulse = Some(tenure.context.cluster.pulse_mark());
+        head.deletion = Some(Deletion { cluster, pulse, end: paused.end });
         head.receipts.retain(|info| !lost.contains(&info.object));
     }
     let mut receipts = Vec::new();
