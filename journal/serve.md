@@ -11,7 +11,7 @@ reached a first query in 35 s.
 |---|---|
 | The node runs indexing jobs itself | A second path for jobs, and a member of a third kind once the cluster grows |
 | `freshet dev` with one node | It needs the emulator, which the image does not link, and supervises three processes |
-| **Both join as ordinary members, over loopback** | No rule of the cluster changes. The indexer is the node's sponsor, so a warm query reads no store |
+| **Both join as ordinary members, over loopback** | No rule of the cluster changes. The node is [its own sponsor](one-proof.md#a-lone-process), so a warm query reads no store |
 
 They end together, which is the case that needs evidence of an end. The lock of a cache folder was such evidence already, and holds after a reboot and in a new container.
 So each locks a folder under `--data`, and nothing is promised about names.

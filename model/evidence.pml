@@ -9,8 +9,7 @@
  *   FROZEN          The processes whose clocks may stand still: a mask in which bit 3 is the node.
  *   MACHINE         Those on the node's machine, likewise.
  *   OLD_ROSTER      After the takeover, the node reads the roster and the floor that it last knew: they
- *                   are put back, or it wakes on a copy. Some peer has seen the eviction.
- *   SILENT_PEERS    No such peer answers in time.
+ *                   are put back, or it wakes on a copy.
  *
  * Each BUG_* drops one rule, and must break the property.
  */
@@ -33,7 +32,7 @@ byte revision, floor, record[CHOICES + 1];          /* The sponsors in each revi
 byte proposed, number[CHOICES], choice[CHOICES];    /* Swaps, which may land at any time or never. */
 byte my_revision, counted;                          /* The node. */
 byte refusing, backers;                             /* The peers. */
-bool has_waited, is_fenced, has_come, came_too_late, has_peers_word;
+bool has_waited, is_fenced, has_come, came_too_late;
 
 /* After the wait, a process whose clock runs has seen the eviction, or has no recent read of the roster. */
 #define FIT(who) (!has_waited || (FROZEN & (who)))
@@ -48,11 +47,6 @@ bool has_waited, is_fenced, has_come, came_too_late, has_peers_word;
 #else
 #define IS_LISTED is_member
 #endif
-#if defined(BUG_CLEAR_WITHOUT_PEERS) || defined(SILENT_PEERS)
-#define IS_CLEARED true
-#else
-#define IS_CLEARED has_peers_word
-#endif
 
 active proctype query() { d_step { has_come = true; came_too_late = is_fenced } }
 
@@ -65,8 +59,7 @@ active proctype node() {
        number[proposed] = my_revision + 1; choice[proposed] = set; proposed++;
        counted = counted & set; set = 0 }
   :: d_step { has_come && FIT(NODE) && MAY_CALL && SIZE(counted & backers) >= 2 -> assert(!came_too_late) }
-  :: d_step { has_come && !is_fenced -> has_peers_word = true }
-  :: d_step { has_come && IS_LISTED && IS_CLEARED -> assert(!came_too_late) }
+  :: d_step { has_come && IS_LISTED -> assert(!came_too_late) }
   od
 }
 

@@ -1,10 +1,8 @@
 # Two nodes on a copy of the bucket stop the one that is still on the original
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
-- **Workaround:** Stop every process before such a switch.
-- **Test:** `two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third` in `testing/simulation/tests/scenarios/absences.rs`
-- **Left:** If the endpoints of several nodes are switched to a copy of the bucket during an outage, they vouch for each other and go on there. A node that is alone on the original then stops until it is restarted, and its log says that it is the one on a copy. Stop every process before changing where an endpoint leads. `two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third` is expected to fail.
+- **Test:** `two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third` and `a_node_that_is_the_first_to_change_the_roster_of_a_copy_stops_no_other` in `testing/simulation/tests/scenarios/absences.rs`
 
 ## How it showed
 
@@ -18,7 +16,7 @@ The copy and the original hold the same bytes when the outage ends. So the third
 One node is enough if every process was paused during the switch, and that node is the first to change the roster afterwards, as when it is stopping or still choosing its sponsors.
 The others then hear of a newer roster than their own. `a_node_that_is_the_first_to_change_the_roster_of_a_copy_stops_no_other` shows that, and is expected to fail too.
 
-## Why it stays
+## Why it stayed at first
 
 No process ran while the copy was made, so the two stores hold the same bytes, and only the operator knows which is the original. Swap their names, and each test becomes another history, in which every process gets the same replies.
 In that one, the node that the first test wants to go on is alone on a copy, and would answer without the writes of the other two. It must stop there, so it stops here.
@@ -28,3 +26,7 @@ It was dropped, for what it does in the swapped history, by reading: the one nod
 It also added three round trips to each such change.
 
 The first would go if only a member that was never absent could say no. But after one outage of the whole cluster none could again, which is how [a node on a copy came to lose writes](peer_stays_in_doubt.md). That bug was worse.
+
+## Fix
+
+[The inquiry has gone](../one-proof.md#the-inquiry), and a peer's newer roster now only makes owners check their heads. The price is the swapped history above: a node that is alone on such a copy goes on there.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `a_peer_whose_own_inquiry_went_unanswered_still_catches_a_copy_later` in `testing/simulation/tests/scenarios/absences.rs`
+- **Test:** `a_cluster_that_comes_back_on_its_own_store_goes_on` in `testing/simulation/tests/scenarios/absences.rs`. No process is in doubt any more, since [the inquiry has gone](../one-proof.md#the-inquiry)
 
 ## How it showed
 

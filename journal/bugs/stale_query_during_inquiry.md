@@ -1,9 +1,9 @@
-# A node that wakes on a copy of the bucket answers stale queries while it reaches no peer
+# A node that wakes on a copy of the bucket answers stale queries
 
-- **Status:** partly fixed
+- **Status:** open
 - **Harm:** wrong answer
-- **Test:** `a_node_that_wakes_on_a_copy_answers_no_query_from_it` in `testing/simulation/tests/scenarios/absences.rs`
-- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was paused or cut off, and none of the three peers that it asks both has seen its eviction and answers within half a second, it may answer queries from that copy. Stop every process before changing where an endpoint leads. `a_node_that_wakes_on_a_copy_and_reaches_no_peer_answers_no_query_from_it` is expected to fail.
+- **Test:** `a_node_that_wakes_on_a_copy_and_reaches_no_peer_answers_no_query_from_it` in `testing/simulation/tests/scenarios/absences.rs`
+- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was paused or cut off, it may answer queries from that copy, since [no peer is asked](../one-proof.md#the-inquiry). Stop every process before changing where an endpoint leads. `a_node_that_wakes_on_a_copy_and_reaches_no_peer_answers_no_query_from_it` is expected to fail.
 
 ## How it showed
 

@@ -29,3 +29,21 @@ Changed:
 | The four stories of `tell_of_a_deposed_owner`, and `followers_outlast_a_long_quarantine_in_which_no_query_comes` | The lease is written into the roster, as an older member's. | The successor waits as long as before. Without that wait, three of them race its first floor. |
 | `the_first_seeds_pass` | It counts runs with and without sponsors. | It counted those with and without a lease. |
 | The seeds and the fault run | No lease is drawn, and three quarters of the seeds have sponsors. Faults that were timed by the lease are timed as they were without one. | Every run may now stop clocks, unless it presumes death. |
+
+## The inquiry has gone (parts of S13)
+
+Retired:
+
+| Test | It showed |
+|---|---|
+| `a_node_that_comes_back_on_a_copy_acknowledges_nothing_there_while_a_peer_lives`, `a_peer_whose_own_inquiry_went_unanswered_still_catches_a_copy_later`, `a_node_that_wakes_on_a_copy_answers_no_query_from_it` | That a peer stops a node which wakes on a copy with its latest pulse. The test of the open bug stays. |
+| `a_node_that_is_led_to_a_copy_without_pulses_stops`, `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops` | That a missing pulse stops a process. The bucket gives the same replies as when pulses are deleted. `no_write_is_acknowledged_on_a_copy_from_before_the_node_started` covers the copies that can be told. |
+| `BUG_CLEAR_WITHOUT_PEERS` in `evidence.pml` | The peers' word beside a read. That case is now among the model's limits. |
+
+Changed:
+
+| Tests | Change | Why it is as strict |
+|---|---|---|
+| `a_cluster_whose_pulses_were_all_deleted_serves_again_by_itself`, `two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third`, `a_node_that_is_the_first_to_change_the_roster_of_a_copy_stops_no_other` | They are no longer expected to fail. | Stricter. |
+| `a_pulse_that_is_deleted_or_damaged_is_written_anew` | No refusal is expected, and no process is restarted. | That refusal was the bug. |
+| `a_node_that_is_led_to_a_copy_in_an_outage_stops_no_other` | It has sponsors too, pauses a peer in every case, and checks while the misled node still runs. | Stricter. |
