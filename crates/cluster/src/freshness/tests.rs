@@ -326,7 +326,7 @@ fn while_death_is_presumed_a_quorum_on_the_nodes_own_machine_proves_nothing() {
         let mut roster = roster_with_feature(4);
         roster.members[..on_machine].iter_mut().for_each(|it| it.machine = Some("one".into()));
         let mut node = Process::new(0, 3, roster);
-        node.freshness = node.freshness.presuming_death(is_presumed);
+        node.freshness.presumes_death = is_presumed;
         let choice = node.propose();
         node.land(&choice);
         node.raise_floor();
