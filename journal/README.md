@@ -36,6 +36,7 @@ The testers and reviewers that these pages mention were language models.
 - [Followers: strong reads on a node that is not the owner](replicas.md)
 - [Late duplicates](late-duplicates.md)
 - [Deferrals and probes](deferrals-and-probes.md)
+- [One rule for resends](one-rule-for-resends.md)
 - [One cluster, one location](locations.md)
 - [Hedging, retries and time limits](hedging.md)
 - [A full link to the bucket](full-links.md)

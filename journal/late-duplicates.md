@@ -30,7 +30,7 @@ The SDKs number their attempts in `X-Stainless-Retry-Count`. Nothing says which 
 | **Remember only resends, and refuse lower counts with a 503** | |
 
 Only the last was built at first. A wrong match costs it a retry and never a write. But it left a resend free to undo whatever followed its applied attempt, so
-every SDK write now [leaves a receipt](bugs/resend_after_lost_reply.md), and a resend that finds one changes nothing. [The guarantees](../docs/api/errors.md#resends) give the rules.
+every SDK write now [leaves a receipt](bugs/resend_after_lost_reply.md), and a resend that finds one changes nothing. [The guarantees](../docs/api/resends.md) give the rules.
 A count's receipt is stored, inherited and expired exactly like a key's, so it survives whatever that does.
 
 The simulation's SDK-like clients have half of their first attempts held back for up to 8 s. Its checker takes a whole call for one

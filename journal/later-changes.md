@@ -107,7 +107,7 @@
   accents in every language. Every tokenizer finds accents that are encoded apart from their letters.
 - The Python and TypeScript SDKs can delete a name again, and repeat a write after a 429 or a lost reply, with no key. A
   transport's copy of their DELETE deletes nothing.
-- A late attempt with no key or retry count is [dropped](../docs/api/errors.md#resends) if its client has closed the
+- A late attempt with no key or retry count is [dropped](../docs/api/resends.md) if its client has closed the
   connection and resent it.
 - A `DELETE` whose body names rows gets a 400. It deleted the whole namespace.
 - A stranger's object with a key such as `segments/2027-01` no longer stops a namespace's purging, or makes

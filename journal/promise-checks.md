@@ -663,7 +663,7 @@ Three were reworded along with the product: W13 let a first schema be thrown awa
 | K8 | **Open:** [pins_move_together](bugs/pins_move_together.md) |
 | S3 | **Open:** [old_roster](bugs/old_roster.md) |
 | S4 | **Open:** [misled_pair_stops_sound_node](bugs/misled_pair_stops_sound_node.md) |
-| S9 | A [deferred change](../docs/api/errors.md#deferred-changes) is refused if its node fails before the fetch, and clocks differ by four minutes |
+| S9 | A [deferred change](../docs/api/resends.md) is refused if its node fails before the fetch, and clocks differ by four minutes |
 | S11 | **Open:** [ruled_out_cannot_be_deleted](bugs/ruled_out_cannot_be_deleted.md), [deletion_misses_foreign_entry](bugs/deletion_misses_foreign_entry.md). Fixed: [foreign_entry_outlives_deletion](bugs/foreign_entry_outlives_deletion.md) |
 | T1 | Held at `3a857c92`: 142 |
 | T2 | Held at `3a857c92`: 7 |

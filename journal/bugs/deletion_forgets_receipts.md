@@ -1,10 +1,8 @@
 # A resend brought back a namespace that was deleted while it was damaged or set aside
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Workaround:** Delete it again.
 - **Test:** `behind_a_proxy_no_late_first_attempt_brings_back_a_namespace_whose_log_was_lost`, `a_late_first_attempt_does_not_bring_back_a_damaged_namespace_that_was_deleted`, `an_sdk_loads_a_namespace_again_at_once_after_a_deletion_that_lost_receipts`, `a_duplicate_deletion_whose_receipt_is_lost_spares_the_next_namespace`, `a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hung_up`; `a_resend_whose_own_entry_was_lost_does_not_bring_back_a_deleted_namespace`, `a_resend_does_not_bring_back_a_damaged_namespace_that_was_deleted` in `testing/simulation/tests/scenarios/receipts.rs`; `resends_are_refused_for_a_day_after_a_deletion_that_lost_their_receipts`, `resends_are_refused_after_a_deletion_that_had_no_room_for_the_oldest_receipts` in `testing/simulation/tests/scenarios/damage/forgotten.rs`; `a_resend_does_not_bring_back_a_namespace_that_was_deleted_while_too_large_for_its_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`
-- **Left:** If the receipt of a resend is lost or damaged, too large for the node, or in a log whose key is revoked, and the namespace is deleted within five minutes, its late first attempt is still applied if it has an `Idempotency-Key` and a count of 0, and a proxy that adds no header has kept its connection open. That ends [if it is undeleted](undelete_leaves_receipts_behind.md) and the receipt was in its log. A node receives just the same from a new load that comes directly. Have the proxy add `X-Forwarded-For`. An application that makes the call again with the same key, through an SDK, needs no proxy for this: the SDK starts at a count of 0, on a live connection. Under a revoked key, its rows then come back under the default key. `a_late_first_attempt_with_a_key_does_not_bring_back_a_namespace_whose_log_was_lost` is expected to fail.
 
 ## How it showed
 
@@ -61,3 +59,7 @@ An independent tester attacked the gaps on real processes. Six kinds of loss, wi
 That tester got [an import's resend](import_resend_passes_the_gap.md) through, which is fixed.
 
 A tester of records of requests made a keyed call again through the Python SDK, after its namespace had been deleted under a revoked key with that write unindexed. It was applied in 3 runs of 3. That is [the case which could not be told from a new load](#what-failed), and no further fix was tried.
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). While receipts are missing, every client's key is now refused, whatever its count: `a_late_first_attempt_with_a_key_does_not_bring_back_a_namespace_whose_log_was_lost`.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** lost service
 - **Found by:** an independent tester of the fixes
-- **Test:** `a_repeat_that_cannot_be_held_is_applied_and_an_answered_body_soon_frees_its_memory`, `a_lone_node_that_stops_awaits_no_fetch_once_its_port_is_closed` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Test:** `a_body_that_cannot_be_held_gets_a_429_and_a_refused_one_frees_its_memory`
 
 ## How it showed
 
@@ -23,3 +23,7 @@ With no fault, calls of the Python and TypeScript SDKs failed, after the fix of 
 A body waits up to 10 s for room. After that, a repeat goes by its count, unless its runtime may copy it. So a late copy from a proxy is applied if it meets that.
 Answered bodies stay for only 2 s if they take much memory. Only the fetch of a held body counts against the rate, which has no test but its script.
 A lone node that stops holds no new body, and awaits fetches for a second while it still serves.
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). A body that finds no room gets a 429, and its resend is deferred like any attempt.

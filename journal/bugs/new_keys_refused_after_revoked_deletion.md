@@ -1,11 +1,9 @@
 # For a day after a deletion under a revoked key, the name refuses new keys that have no count
 
-- **Status:** open
+- **Status:** refuted
 - **Harm:** lost service
-- **Workaround:** Send `X-Stainless-Retry-Count: 0` with a new key's first attempt, as the SDKs do.
 - **Found by:** an independent tester who checked records against the promises
-- **Test:** `a_new_key_is_served_after_a_deletion_under_a_revoked_key` in `testing/simulation/tests/scenarios/revoked_twins.rs`
-- **Left:** If a namespace with unindexed writes is deleted while its customer's key is revoked, then for a day a change gets a final 503 if it has a new key and no retry count, or a count above 0. Nothing is lost.
+- **Test:** `after_a_deletion_under_a_revoked_key_no_clients_key_is_served_but_other_calls_are`
 
 ## How it showed
 
@@ -25,3 +23,7 @@ None of these was built.
 | Fill the gap once the key is back | The log would have to outlast the deletion and any purge, and the key may never return. |
 | Refuse the deletion until then | A customer who has left could never be erased. |
 | End the gap after five minutes | It used to, and a later resend brought a deleted row back. |
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). This is now the stated rule, and a count of 0 no longer gets a key past it, since that let a used key bring a revoked row back. Current SDKs with no key, plain clients and the tools are served.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** lost data
 - **Found by:** a reviewer of the SDKs' sources
-- **Test:** `an_equal_count_is_taken_for_a_copy_only_from_a_java_sdk_that_may_have_made_one` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Test:** `a_write_takes_effect_once_whichever_of_its_requests_a_proxy_or_a_runtime_sends_again`
 
 ## How it showed
 
@@ -17,3 +17,7 @@ It left OkHttp's own resends on, which do not raise the retry count. An equal co
 
 From those releases an equal count is taken for a copy, and changes nothing. So it is from a Java SDK that does not know its version and sends no `Prefer`.
 To write the same bytes back within five minutes, they need a key.
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). Runtimes are no longer sniffed. A current SDK is safe whatever copies its requests. The SDK for Java before 1.13 needs a key again, or an upgrade, to be safe from its library's copies of a POST.

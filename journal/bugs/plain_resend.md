@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_late_attempt_with_neither_header_is_dropped_and_a_repeat_under_a_key_is_applied`, `a_late_attempt_with_neither_header_does_not_bring_a_row_back` in `testing/simulation/tests/scenarios/resends.rs`; `a_plain_repeat_undoes_no_kind_of_change_whatever_its_first_answer_was`, `a_plain_repeat_that_undoes_nothing_is_answered` in `testing/simulation/tests/scenarios/repeats.rs`; `a_node_can_be_told_to_refuse_changes_without_an_idempotency_key` in `crates/freshet/tests/cluster/serving.rs`; `test_the_documented_key_makes_a_lost_reply_harmless` in `tests/clients/resends/test_late_attempts.py`
+- **Test:** `a_late_attempt_with_neither_header_is_dropped_and_a_live_clients_repeat_is_applied`, `an_abandoned_plain_repeat_undoes_no_kind_of_change_whatever_its_first_answer_was`
 
 ## How it showed
 
@@ -43,3 +43,7 @@ The check wants that applied, and it gets the 409. But those are the requests of
 The connection is open in both, if the duplicate is a live client's resend or a relay has held it. So no node can pass that case and keep the row deleted.
 
 What the case is meant to show does hold: the deletion's resend spares the new namespace. All four cases pass with the Python SDK if the second upsert has another value.
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). The 409 is gone, since it refused ordinary use. The probe stays. A twin whose hang-up is hidden is the manual's one unknown outcome.

@@ -1,11 +1,9 @@
 # Behind a proxy, the late twin of a refused change with neither header could be applied
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost data
 - **Found by:** an independent tester of resends
-- **Workaround:** Send an `Idempotency-Key`.
-- **Test:** `behind_a_proxy_a_refused_change_does_not_follow_a_deletion_that_found_nothing`, `behind_a_proxy_the_twin_of_a_refused_change_is_refused_after_the_hold_is_lifted`, `a_refused_write_can_be_repeated_unless_its_own_rows_have_changed` in `testing/simulation/tests/scenarios/repeats.rs`
-- **Left:** Behind a proxy that adds no header, such a twin is still applied after the hold is lifted, if it undoes no later change. Have the proxy add `X-Forwarded-For`, or send an `Idempotency-Key`. `the_twin_of_a_refused_change_is_refused_behind_a_proxy_that_leaves_no_sign` is expected to fail.
+- **Test:** `only_a_probe_stops_the_abandoned_twin_of_a_refused_deletion`, `a_live_client_with_no_header_is_never_refused_directly_or_through_a_proxy`
 
 ## How it showed
 
@@ -29,5 +27,9 @@ twin could otherwise follow a deletion by filter (twin_refused_by_quota_is_appli
 
 Take two histories. In one, a client's deletion is refused, it lifts the hold, and it deletes again. In the other, a relay holds a client's first attempt, passes on the resend and the lifting, and then sends what it held.
 The relay copies bytes, chooses its own times, and answers a probe with its own socket, so the node's input is the same in both. Nor can the node ask for more: a plain client follows no redirect and repeats nothing.
-So it applies both or neither. The first is a repeat that undoes nothing, which [is promised to work](../../docs/api/errors.md#from-other-clients-without-a-key).
+So it applies both or neither. The first is a repeat that undoes nothing, which [is promised to work](../../docs/api/resends.md).
 In the second, the call takes effect once, by the one attempt that had got no answer.
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). A twin whose client has hung up is dropped. One whose hang-up a proxy hides cannot be told from a new call, so the promise is withdrawn, and the manual states that as its one unknown outcome.

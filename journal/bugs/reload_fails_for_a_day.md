@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** lost service
 - **Found by:** an independent tester of digests
-- **Test:** `an_hour_old_write_that_is_made_again_is_deferred_in_place_of_its_429` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Test:** `a_repeat_is_applied_though_its_first_attempt_never_arrived`
 
 ## How it showed
 
@@ -21,3 +21,7 @@ Before an owner gives such a first attempt a 429, it looks in the digests, and h
 ## Cost
 
 A few reads for each such 429. A reload that needs a resend for another reason still gets that error.
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). A current SDK's resend is now deferred too, and is never looked up in a digest.

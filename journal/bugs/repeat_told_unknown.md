@@ -1,10 +1,10 @@
-# After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes
+# After a failure, an older SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes
 
 - **Status:** partly fixed
 - **Harm:** broken promise
-- **Workaround:** Send an `Idempotency-Key`.
-- **Test:** `test_rows_can_be_put_and_deleted_in_turn_after_a_lost_reply`, `test_rows_can_be_put_and_deleted_in_turn_under_a_rate_limit` in `tests/clients/resends/test_repeats.py`; `a_repeat_takes_effect_once_at_whichever_nodes_its_token_is_fetched` in `testing/simulation/tests/scenarios/deferrals.rs`
-- **Left:** Without an `Idempotency-Key`, a call that repeats the bytes of one in the last five minutes still raises an error, and changes nothing, if its first attempt gets no reply at all. So it does if its body is over 1 KiB and is refused for memory, for connections or during a fault. An SDK that fetches no deferred answer also meets it after an earlier call's lost reply. `a_repeat_is_applied_though_its_first_attempt_never_arrived` and `a_new_write_of_the_same_bytes_is_applied_though_both_attempts_at_the_last_were_answered` are expected to fail.
+- **Workaround:** Upgrade the SDK, or send an `Idempotency-Key`.
+- **Test:** `a_repeat_is_applied_though_its_first_attempt_never_arrived`, `test_rows_can_be_put_and_deleted_in_turn_after_a_lost_reply`, `test_rows_can_be_put_and_deleted_in_turn_under_a_rate_limit`
+- **Left:** Only an SDK that does not send `Prefer: respond-async`, such as 1.21, still meets it: its new call of the same bytes cannot be told from a resend. `a_new_write_of_the_same_bytes_is_applied_though_both_attempts_at_the_last_were_answered` is expected to fail.
 
 ## How it showed
 
@@ -45,3 +45,7 @@ These were weighed, and not built.
 
 An independent tester had eight unchanged Python and TypeScript clients repeat the same small and large writes and deletions, under rate limits, through a random balancer to three nodes. No acknowledged call was missing from the next query.
 With no fault, all 2,656 calls succeeded. With a node killed, 19 of 2,528 were told that their outcome was unknown, all while the balancer still sent attempts to it. With 8% of replies lost besides, 110 of 1,568 failed.
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). No current SDK meets it any more.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** lost data
 - **Found by:** fresh seeds of the simulation: 10000001799510520096, and those that end in 265, 725 and 744
-- **Test:** `a_refused_declaration_takes_effect_if_it_is_repeated` and `a_refused_drop_cannot_be_repeated_once_any_row_has_changed` in `testing/simulation/tests/scenarios/repeats.rs`
+- **Test:** `a_live_client_with_no_header_is_never_refused_directly_or_through_a_proxy`
 
 ## How it showed
 
@@ -22,3 +22,7 @@ Only a write that keeps the schema can count as changing nothing. A drop changes
 ## Cost
 
 Such a drop needs an `Idempotency-Key`, or five minutes' wait.
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). The code that had this bug is gone, and a live client's repeat is applied.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `no_attempt_without_a_key_brings_back_a_namespace_that_was_deleted_with_its_log_unread` in `crates/freshet/tests/cluster/revoked_resends.rs`
+- **Test:** `no_attempt_with_a_count_brings_back_a_namespace_that_was_deleted_with_its_log_unread` in `crates/freshet/tests/cluster/revoked_resends.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `a_write_that_a_javascript_runtime_sends_twice_takes_effect_once`, `a_late_copy_of_a_deferred_attempt_is_not_applied_once_the_call_before_it_is_forgotten`, `no_held_body_gives_way_before_its_change_is_answered` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Test:** `a_write_takes_effect_once_whichever_of_its_requests_a_proxy_or_a_runtime_sends_again`, `no_held_body_gives_way_before_its_change_is_answered`
 
 ## How it showed
 
@@ -38,3 +38,7 @@ The fetch itself waits up to 10 s for room in the backlog. The scripts of all th
 ## Cost
 
 One more round trip for those changes. If the node that holds a body of over 1 KiB dies before the answer, the call fails as "outcome unknown".
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). Every current SDK is now deferred, on any runtime. One that is too old to fetch needs a key under Bun or Deno.

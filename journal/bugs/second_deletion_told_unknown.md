@@ -4,7 +4,7 @@
 - **Harm:** lost service
 - **Workaround:** Upgrade the SDK, or send a key.
 - **Test:** `test_without_keys_a_name_can_be_used_and_deleted_twice` in `tests/clients/resends/test_copied_deletions.py`; `test_a_loader_can_clear_and_fill_a_namespace_again_and_again` in `tests/clients/resends/test_repeats.py`
-- **Left:** With an SDK that does not send `Prefer: respond-async`, such as 1.21, or until `format-5` is on, the second deletion of a name in five minutes raises an error and deletes nothing. It works with an `Idempotency-Key`. `test_an_old_sdk_can_use_and_delete_a_name_twice` is expected to fail.
+- **Left:** With an SDK that does not send `Prefer: respond-async`, such as 1.21, the second deletion of a name in five minutes raises an error and deletes nothing. It works with an `Idempotency-Key`. `test_an_old_sdk_can_use_and_delete_a_name_twice` is expected to fail.
 
 ## How it showed
 
@@ -33,3 +33,7 @@ One more round trip to a node for each deletion. Deleting a missing namespace le
 
 An independent tester had eight unchanged Python and TypeScript clients repeat the same small and large writes and deletions, under rate limits, through a random balancer to three nodes. No acknowledged call was missing from the next query.
 With no fault, all 2,656 calls succeeded. With a node killed, 19 of 2,528 were told that their outcome was unknown, all while the balancer still sent attempts to it. With 8% of replies lost besides, 110 of 1,568 failed.
+
+## Under the one rule
+
+Treating such a deletion as a new call was weighed [with that rule](../one-rule-for-resends.md#what-was-kept), and would lose a namespace after one lost reply.

@@ -1,10 +1,8 @@
 # A deletion that is copied below the synchronous SDK can take effect twice
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost data
-- **Workaround:** Send an `Idempotency-Key`.
-- **Test:** `test_a_deletion_through_urllib3_spares_the_next_namespace` in `tests/clients/resends/test_copied_deletions.py`; `a_small_write_or_a_resend_that_a_known_proxy_sends_again_takes_effect_once`, `a_late_copy_of_a_first_attempt_that_was_refused_is_not_applied`, `every_current_sdk_can_clear_a_name_again_and_no_copy_of_its_request_does`, `a_transports_copy_of_a_resent_deletion_takes_no_later_namespace` in `testing/simulation/tests/scenarios/deferrals.rs`
-- **Left:** No deletion takes effect twice. But a proxy that is set to resend a POST, which HTTP forbids, can still have a change with no key applied twice if it is over 1 KiB, if its SDK fetches no deferred answer, or if the proxy adds no header. `a_write_that_a_proxy_sends_again_after_a_lost_reply_takes_effect_once` is expected to fail.
+- **Test:** `a_write_takes_effect_once_whichever_of_its_requests_a_proxy_or_a_runtime_sends_again`, `test_a_deletion_through_urllib3_spares_the_next_namespace`, `every_current_sdk_can_clear_a_name_again_and_no_copy_of_its_request_does`, `a_transports_copy_of_an_older_sdks_deletion_takes_no_later_namespace`
 
 ## How it showed
 
@@ -38,3 +36,7 @@ Behind a proxy, a small change takes one more round trip to a node. An SDK's cal
 ## Attempts to break it
 
 An independent tester fetched a deferred deletion from one node, wrote the name again, and fetched it from another: the new rows stayed. A `HEAD`, or a key that only reads, deleted nothing. The SDKs' raw and streaming calls, and a URL with `{region}/..`, all finished their deletions.
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). Every attempt of a current SDK is now deferred, whatever its size and its way. A proxy must not resend an older SDK's POST, as the manual says.

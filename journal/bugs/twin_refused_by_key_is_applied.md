@@ -1,10 +1,9 @@
 # After a call had ended with a 424, its late first attempt undid a later write
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost data
 - **Found by:** an independent tester of tenants
-- **Test:** `the_twin_of_an_attempt_that_got_a_424_undoes_nothing_but_its_call_can_be_made_again` in `testing/simulation/tests/scenarios/repeats.rs`; `a_twin_with_a_key_or_a_count_is_refused_after_the_receipt_of_its_424_has_expired`, `the_receipt_of_a_424_lasts_its_window_though_the_head_was_far_behind_the_log` in `testing/simulation/tests/scenarios/revoked_twins.rs`
-- **Left:** Such a twin is still applied if it has no lower count, and the proxy that held it adds no header. After five minutes, so is one that has neither a key nor a count above 0, as after any other answer. `the_twin_of_an_attempt_that_got_a_424_is_refused_behind_a_proxy_that_leaves_no_sign` is expected to fail.
+- **Test:** `the_twin_of_an_attempt_that_got_a_424_undoes_nothing_now_or_after_its_receipt_has_expired`, `the_receipt_of_a_424_lasts_its_window_though_the_head_was_far_behind_the_log`
 
 ## How it showed
 
@@ -36,3 +35,7 @@ A head has one more field under `format-7`, and older receipts may last up to fi
 
 At first every attempt with no count left a receipt, and its repeat was let through if its own rows had not changed. That refused harmless queues of direct clients (replay_after_424_is_refused).
 It also let a twin follow a deletion by filter (twin_of_424_follows_erasure), and let a write that had been applied before the 424 be applied again (a_424_lets_applied_write_repeat).
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). A key's 424 now stands as its answer. A twin with no key whose hang-up is hidden is the manual's one unknown outcome.

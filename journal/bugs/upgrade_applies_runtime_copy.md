@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** lost data
 - **Found by:** an independent tester of the fixes
-- **Test:** `a_runtimes_deferred_copy_of_a_write_that_was_not_deferred_is_not_applied` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Test:** `a_deferred_resend_of_an_attempt_that_was_not_deferred_is_not_applied`
 
 ## How it showed
 
@@ -16,3 +16,7 @@ The copy was deferred, and only a deletion's fetch was judged by an earlier coun
 ## Fix
 
 Every fetch from such a runtime now is. So for five minutes after an upgrade, those runtimes need a key to write back bytes that an old node applied.
+
+## Under the one rule
+
+The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). The upgrade that it concerned is no longer made. The same check now guards a resend at the end of the upgrade to `format-8`.

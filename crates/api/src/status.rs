@@ -16,7 +16,7 @@ pub fn status(error: &Error) -> u16 {
         Error::Invalid(_) => 400,
         Error::OverQuota(_) | Error::Forbidden(_) => 403,
         Error::NotFound(_) => 404,
-        Error::Indexing(_) | Error::NameInUse(_) | Error::Repeated => 409,
+        Error::Indexing(_) | Error::NameInUse(_) => 409,
         Error::TooLarge(_) => 413,
         Error::WrongShape(_) | Error::KeyReused => 422,
         Error::KeyRefused(_) => 424,
@@ -27,6 +27,7 @@ pub fn status(error: &Error) -> u16 {
         | Error::SnapshotLost
         | Error::Unsettled(_)
         | Error::Overtaken
+        | Error::BodyLost
         | Error::MayBeAbandoned
         | Error::Ambiguous
         | Error::SetAside { .. }
@@ -42,6 +43,7 @@ pub fn retry_after(error: &Error) -> Option<Duration> {
         | Error::SnapshotLost
         | Error::Unsettled(_)
         | Error::Ambiguous
+        | Error::BodyLost
         | Error::SetAside { .. }
         | Error::Unsupported(_) => Some(UNAVAILABLE_WAIT),
         Error::Indexing(_) => Some(INDEXING_WAIT),

@@ -34,7 +34,6 @@ pub struct Client {
     headers: Vec<(String, String)>,
     timeout: Duration,
     allows_long_downloads: bool,
-    confirms_repeats: bool,
 }
 
 /// A reply of any status.
@@ -102,7 +101,6 @@ impl Client {
             headers,
             timeout: DEFAULT_TIMEOUT,
             allows_long_downloads: false,
-            confirms_repeats: false,
         }
     }
 
@@ -122,29 +120,9 @@ impl Client {
         Self { allows_long_downloads: true, ..self }
     }
 
-    /// Answers the 409 for a change that could be a duplicate, by saying that it is a first attempt.
-    pub fn confirming_repeats(self) -> Self {
-        Self { confirms_repeats: true, ..self }
-    }
-
     /// An error means that no whole reply came, so a write may or may not have been applied.
     pub async fn send(&self, method: &str, path: &str, body: impl Into<Bytes>) -> Result<Reply> {
-        let body = body.into();
-        let reply = self.send_once(method, path, body.clone()).await?;
-        let is_repeat = || String::from_utf8_lossy(&reply.body).contains("a late duplicate");
-        if self.confirms_repeats && reply.status == 409 && is_repeat() {
-            let mut first = self.clone().with_header("x-stainless-retry-count", "0");
-            if method == "DELETE" {
-                // A count does not show that a deletion is new. The refusal's id is random, and will do for a key.
-                let id = reply.headers.get("x-request-id").context("the reply has no id")?;
-                first = first.with_header("idempotency-key", id.to_str()?);
-            }
-            return first.send_once(method, path, body).await;
-        }
-        Ok(reply)
-    }
-
-    async fn send_once(&self, method: &str, path: &str, body: Bytes) -> Result<Reply> {
+        let body: Bytes = body.into();
         let url = format!("{}{path}", self.url);
         let mut request = Request::builder().method(method).uri(&url);
         for (name, value) in &self.headers {

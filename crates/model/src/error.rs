@@ -64,17 +64,13 @@ pub enum Error {
     #[error(
         "the write may or may not have been applied: the same request was applied recently, or the \
          record of that is lost. This attempt, which changed nothing, may be \
-         its resend. To write it regardless, send it with a new `Idempotency-Key` and \
-         `X-Stainless-Retry-Count: 0`"
+         its resend. To write it regardless, make a new call from a current SDK, or send it with \
+         neither an `Idempotency-Key` nor a retry count"
     )]
     Ambiguous,
-    /// The request repeats one that was answered, and no retry count shows that it is a new call.
-    #[error(
-        "this attempt changed nothing: the same request was answered recently, and a late duplicate of it \
-         would undo what has happened since. To make the change again, send it with a new \
-         `Idempotency-Key` header"
-    )]
-    Repeated,
+    /// No node has the body of a deferred change any more, and no receipt has its answer.
+    #[error("the write may or may not have been applied, and its body is gone: call it again")]
+    BodyLost,
     /// A write may or may not have been applied.
     #[error("{0}")]
     Unsettled(String),

@@ -62,7 +62,7 @@ pub use owner::write::FirstBinding;
 pub use parts::holder::{
     HeldPart, answer_cache_call, is_cache_call, is_handing_parts_over, wipe_caches,
 };
-pub use receipts::identity::{Identity, KeyOrigin, Reach};
+pub use receipts::identity::{Identity, KeyOrigin};
 pub use receipts::presence::{ClockReading, MAX_PROBES, Presence, Probes};
 pub use released::Released;
 pub use replica::{Activity, Freshness, Replica, Usage};

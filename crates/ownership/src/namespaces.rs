@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_cache::{Cache, Load, Residency};
 use freshet_cluster::{Cluster, Incarnation};
-use freshet_governor::{Governor, Stage};
+use freshet_governor::{Governor, Stage, Tenant};
 use freshet_host::{Account, Host, Instant, vital};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
@@ -374,6 +374,21 @@ impl Namespaces {
             .for_request()
             .refuse(call, identity, refusal)
             .await
+    }
+
+    /// The answer that this attempt's key has had, for one whose body is gone.
+    pub async fn recall_answer(
+        &self,
+        call: &Call,
+        identity: Identity,
+    ) -> Result<WriteOutcome, Failure> {
+        let owned = self.open_to_change(call, identity).await?;
+        Ok(owned.for_request().recall_answer(call, identity).await?)
+    }
+
+    /// Refuses a write of about this size, if this node owns `name` and its backlog has no room at present.
+    pub fn check_backlog(&self, name: &Name, tenant: Tenant, bytes: u64) -> Result<(), Error> {
+        self.registry.serving(name).map_or(Ok(()), |owned| owned.owner.check_backlog(tenant, bytes))
     }
 
     /// Keeps the other attempts at a change whose customer's key was refused from undoing anything later.

@@ -61,7 +61,7 @@ impl Authorized {
             was_deferred: false,
             is_token_old: false,
             starts: None,
-            may_be_copied: false,
+            held: None,
             probes: None,
             step: None,
             lists_ids: self.lists_ids,

@@ -61,7 +61,7 @@ impl BackgroundCopies {
         record: LateRecord,
     ) -> Result<Reply, Reply> {
         if let Some(deferred) = deferred {
-            self.deferrals.take_up(&mut request, deferred).await?;
+            self.deferrals.take_up(&mut request, deferred).await;
         }
         let copy = self.parse(&request)?;
         let mut reply = Reply::forbidden();
@@ -183,9 +183,7 @@ impl BackgroundCopies {
     async fn attempt(&self, request: &mut Request, token: &Token) -> Reply {
         let host = &self.router.owner.host;
         let arrival = Arrival { connected: host.now(), received: host.now() };
-        if let Err(refusal) = Box::pin(self.deferrals.take_up(request, token)).await {
-            return refusal;
-        }
+        Box::pin(self.deferrals.take_up(request, token)).await;
         request.id = host.random();
         Box::pin(self.router.route(&request.of_copy(token.key), arrival)).await
     }

@@ -10,6 +10,7 @@ use freshet_namespace::{Failure, PartCall, Probes, QueryText};
 use freshet_storage::receipts::RequestHash;
 use serde::{Deserialize, Serialize};
 
+use crate::deferral::{BodyId, Holders, Offer};
 use crate::endpoint::Operation;
 use crate::keys::{Access, Grant, KeyId, Tenant};
 use crate::reply::Reply;
@@ -40,10 +41,11 @@ pub(crate) struct Request {
     /// Set if it only starts a copy in the background, to the key of that copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) starts: Option<Box<RequestHash>>,
+    /// For a fetch, that of the attempt which was deferred.
     pub(crate) retry_count: Option<u8>,
-    /// Whether its client's transport may send it twice, with the same count.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) may_be_copied: bool,
+    /// Set for the fetch of a deferred change whose body does not travel with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) held: Option<Box<Holders>>,
     /// Set for a change whose router can probe its client's connection.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) probes: Option<Probes>,
@@ -75,7 +77,7 @@ impl Request {
             is_token_old: false,
             starts: None,
             retry_count: None,
-            may_be_copied: false,
+            held: None,
             probes: None,
             step: None,
             lists_ids: false,
@@ -169,8 +171,12 @@ pub(crate) enum Message {
     HeldBody(Tenant, u64),
     /// This run of a query across namespaces needs its snapshots no more. Answered with nothing.
     Release(Tenant, u64),
-    /// The deferred change that has this id has got its answer. Answered with nothing.
+    /// The deferred change that has this id has got its answer. Answered with nothing. Only older builds send it.
     Answered(Tenant, u64),
+    /// Answered with an [`Outcome`]. It needs `format-8`.
+    Offer(Offer),
+    /// As `Answered`, for several. It needs `format-8`.
+    AllAnswered(Vec<BodyId>),
 }
 
 /// How far a query has come.
@@ -301,6 +307,7 @@ impl Wire for Message {
     fn body(&mut self) -> Option<&mut Bytes> {
         match self {
             Self::Request { request, .. } => Some(&mut request.body),
+            Self::Offer(offer) => Some(&mut offer.body),
             _ => None,
         }
     }

@@ -56,7 +56,7 @@ pub(crate) enum Resend {
     Unstated,
     /// The attempt applied nothing, and a later one may succeed.
     Safe,
-    /// The same, and the request repeats one that was answered lately.
+    /// The same. Only builds without `format-8` tell the two apart.
     Overtaken,
     /// The attempt applied nothing. The router may send it again once it has probed the connection.
     AfterProbe(ClockReading),
@@ -150,11 +150,10 @@ impl From<Error> for Reply {
             retry_after: freshet_api::retry_after(&error),
             is_final: matches!(
                 error,
-                Error::Ambiguous | Error::Repeated | Error::NameInUse(_) | Error::CopyFailed(_)
+                Error::Ambiguous | Error::BodyLost | Error::NameInUse(_) | Error::CopyFailed(_)
             ),
             resend: match error {
-                Error::Overloaded { .. } | Error::Unavailable(_) => Resend::Safe,
-                Error::Overtaken => Resend::Overtaken,
+                Error::Overloaded { .. } | Error::Unavailable(_) | Error::Overtaken => Resend::Safe,
                 _ => Resend::Unstated,
             },
             ..Self::ok(freshet_api::render_error(&error))

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use freshet_client::{Client, Reply};
 use freshet_host::Backoff;
-use freshet_model::Name;
 use freshet_model::request::limits::{MAX_LISTED_NAMES, MAX_PAGE_SIZE};
+use freshet_model::{Error, Name};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -147,7 +147,25 @@ impl Remote {
     async fn settle_change(&self, method: &str, path: &str, body: Bytes) -> Result<Reply> {
         let call = self.new_call();
         let attempt = || call.send(call.client.clone(), method, path, body.clone());
-        resend(self.patience, self.patience, &self.resends, attempt).await
+        let reply = resend(self.patience, self.patience, &self.resends, attempt).await?;
+        if call.met_a_gap(&reply) { self.defer(method, path, body).await } else { Ok(reply) }
+    }
+
+    /// Makes a change as the SDKs do, under a key that a node chooses.
+    async fn defer(&self, method: &str, path: &str, body: Bytes) -> Result<Reply> {
+        let client = self.client.clone().with_header("prefer", "respond-async");
+        let client = client.with_header("x-stainless-retry-count", "0");
+        let client = client.with_timeout(time_to_send(body.len()));
+        let accepted = self.settle(&client, method, path, body).await?;
+        let Some(location) = accepted.headers.get("location") else { return Ok(accepted) };
+        let fetched =
+            self.get(&format!("/{}", location.to_str()?.trim_start_matches("../"))).await?;
+        if fetched.status != 200 {
+            return Ok(fetched);
+        }
+        let result = json_of(&fetched)["result"]["success"].take();
+        ensure!(result.is_object(), NOT_A_NODE);
+        Ok(Reply { body: result.to_string().into(), ..fetched })
     }
 
     fn new_call(&self) -> KeyedCall {
@@ -182,6 +200,9 @@ impl Remote {
             Ok(reply)
         };
         let reply = resend(self.patience, MAX_DOUBT, &self.resends, attempt).await?;
+        if call.met_a_gap(&reply) {
+            return self.defer("POST", &path, body).await;
+        }
         // The count includes the last attempt. What refuses a body for its size looks for no receipt.
         if reply.status == 413 && in_doubt.load(Relaxed) > 1 {
             let advice =
@@ -218,8 +239,14 @@ struct KeyedCall {
 }
 
 impl KeyedCall {
-    /// A node that lacks some receipts applies only what cannot be a resend. So an attempt's count is of
-    /// the earlier ones that are in doubt.
+    /// Whether the key was refused though it is new. A namespace that has lost receipts does that to every client's key.
+    fn met_a_gap(&self, reply: &Reply) -> bool {
+        reply.status == 503
+            && self.in_doubt.load(Relaxed) == 1
+            && json_of(reply)["error"] == Error::Ambiguous.to_string()
+    }
+
+    /// An attempt's count is of the earlier ones that are in doubt.
     async fn send(&self, client: Client, method: &str, path: &str, body: Bytes) -> Result<Reply> {
         let count = self.in_doubt.load(Relaxed).to_string();
         let client = client.with_header("x-stainless-retry-count", &count);

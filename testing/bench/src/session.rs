@@ -147,9 +147,7 @@ impl Session {
     pub fn clients(&self) -> Vec<Client> {
         let (urls, api_key) = self.urls_and_key();
         let bearer = format!("Bearer {api_key}");
-        urls.iter()
-            .map(|url| Client::new(url).confirming_repeats().with_header("authorization", &bearer))
-            .collect()
+        urls.iter().map(|url| Client::new(url).with_header("authorization", &bearer)).collect()
     }
 
     fn urls_and_key(&self) -> (Vec<String>, String) {

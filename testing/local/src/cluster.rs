@@ -257,9 +257,7 @@ impl LocalCluster {
     /// A client of one node, with connections of its own.
     pub fn client(&self, index: usize) -> Client {
         let bearer = format!("Bearer {}", self.api_key);
-        Client::new(&self.node(index).url())
-            .confirming_repeats()
-            .with_header("authorization", &bearer)
+        Client::new(&self.node(index).url()).with_header("authorization", &bearer)
     }
 
     /// A client for the emulator's calls under `/_control/`.

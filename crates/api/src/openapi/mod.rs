@@ -20,10 +20,7 @@ const FAILURES: [(&str, &str); 13] = [
     ("404", "There is no such namespace."),
     ("405", "The path does not take this method."),
     ("408", "The body came too slowly."),
-    (
-        "409",
-        "A text index is still being built, a name to undelete is in use, or a repeat needs a key.",
-    ),
+    ("409", "A text index is still being built, or a name to undelete is in use."),
     ("413", "The request is too large ever to be accepted."),
     ("422", "The request is JSON of the wrong shape."),
     ("424", "The store refuses the namespace's encryption key."),
@@ -137,7 +134,7 @@ fn parameters() -> Value {
         "include": parameter("include", "query", one_of(&["usage", "deleted"]), "Sizes, or also deleted namespaces."),
         "cursor": parameter("cursor", "query", string(), "The `next_cursor` of the page before."),
         "Idempotency-Key": parameter(
-            "Idempotency-Key", "header", string(), "For a day, a repeat with the same key is not applied again. For five minutes, it gets the first answer."
+            "Idempotency-Key", "header", string(), "For a day, a repeat with the same key is not applied again, and gets the first answer."
         ),
     })
 }
@@ -156,8 +153,7 @@ fn operation(
     }
     responses["431"] = json!({"description": "There are too many headers, or too long ones."});
     if parameters.contains(&"Idempotency-Key") {
-        let deferred =
-            "Only under `Prefer: respond-async`. Nothing is applied until `Location` is fetched.";
+        let deferred = "Only under an SDK's `Prefer: respond-async`. Nothing is applied until `Location` is fetched.";
         responses["202"] = json!({"description": deferred});
     }
     let parameters: Vec<_> = parameters.iter().map(|name| refer("parameters", name)).collect();

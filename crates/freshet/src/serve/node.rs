@@ -97,11 +97,10 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_MAX_BODY", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Limits::default().max_body_bytes)]
     max_body: u64,
-    /// Refuse every change that has no Idempotency-Key header, so that no resend within a day is applied twice.
+    /// Refuse every change that neither has an Idempotency-Key header nor comes from a current SDK.
     // It is the only way to stop a delayed attempt that has no header from undoing a later write;
-    // no effect on speed was measured. It is off because the official SDKs send no key by
-    // themselves, so all their writes would be refused. Turn it on once every client sends one,
-    // above all if any resends over plain HTTP. See journal/bugs/plain_resend.md.
+    // no effect on speed was measured. It is off because it refuses `curl` and older SDKs. Turn it on
+    // once those send keys, above all if a proxy hides hang-ups. See journal/one-rule-for-resends.md.
     #[arg(long, env = "FRESHET_REQUIRE_IDEMPOTENCY_KEY", value_name = "BOOL")]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1)]
     #[arg(default_value_t = false, default_missing_value = "true")]

@@ -113,7 +113,7 @@ impl WriteRequest {
     }
 
     /// Whether its schema drops an attribute or a vector.
-    pub fn drops_an_attribute(&self) -> bool {
+    fn drops_an_attribute(&self) -> bool {
         self.0.declarations().any(|declaration| declaration.drop)
     }
 

@@ -16,6 +16,7 @@ use freshet_model::Error;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::digests::{DigestInfo, Digests};
 use freshet_storage::head::{Head, ReceiptsInfo};
+use freshet_storage::receipts::brief_answer::BriefAnswer;
 use freshet_storage::receipts::digest::{GAP, TRACE_BYTES, Trace, Traces, effect_in};
 use freshet_storage::receipts::{Effect, Gap, Receipt, RequestHash, read_receipts};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,6 +26,7 @@ use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::saved_receipts::has_outline;
 use crate::owner::tenure::Tenure;
 use crate::receipts::digesting::{HeldTraces, Records};
+use crate::receipts::duplicates::{Earlier, Traced};
 use crate::receipts::identity::Identity;
 use crate::state::State;
 
@@ -39,8 +41,8 @@ const CONCURRENT_OBJECTS: usize = 4;
 const CONCURRENT_READS: usize = 32;
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
-/// What an earlier attempt at a resend did, if the bucket records one.
-pub(crate) type Earlier = Result<Option<Effect>, Error>;
+/// What an earlier attempt did, if the bucket records one.
+type Found = Result<Option<Effect>, Error>;
 
 impl Tenure {
     /// Takes over the dropping of those `expired` objects that are `undigested`.
@@ -157,7 +159,7 @@ async fn read_traces(tenure: &Tenure, info: ReceiptsInfo) -> Result<Vec<Trace>, 
 
 fn traces_of(tenure: &Tenure, receipts: &[Receipt]) -> Vec<Trace> {
     let now = tenure.context.bucket.time_of_day();
-    receipts.iter().filter_map(|receipt| Trace::of(receipt, now)).collect()
+    receipts.iter().flat_map(|receipt| Trace::of(receipt, now)).collect()
 }
 
 /// Looks for an earlier attempt, if this one's key or count allows that there was one.
@@ -166,53 +168,65 @@ pub(crate) async fn find_earlier(
     identity: Identity,
     deadline: Instant,
 ) -> Earlier {
-    let hashes = identity.hashes_if_resend();
+    let hashes = identity.hashes_if_old();
     if hashes.is_empty() {
         return Ok(None);
     }
     if identity.has_own_key() {
         tenure.digesting.has_seen_keys.store(true, Relaxed);
     }
-    let if_lost = identity.may_be_old().then_some(Effect::UNKNOWN);
-    let look_up = LookUp { tenure, hashes, if_lost };
-    let found = Box::pin(tenure.context.host.until(deadline, look_up.run(deadline)));
+    let found =
+        Box::pin(tenure.context.host.until(deadline, trace(tenure, identity, hashes, deadline)));
     found.await.map_err(|_| unavailable("the record of earlier changes could not be read"))?
 }
 
-/// Whether the resend of this first attempt would pass for that of an earlier call. It must then be deferred, and not refused.
-pub(crate) async fn would_stop_resend(tenure: &Tenure, first: Identity, deadline: Instant) -> bool {
-    let Identity::Numbered { request, retry_count: 0, may_be_copied, can_defer: true } = first
+async fn trace(
+    tenure: &Tenure,
+    identity: Identity,
+    hashes: Vec<RequestHash>,
+    deadline: Instant,
+) -> Earlier {
+    let Some(effect) = (LookUp { tenure, hashes }).run(deadline).await? else { return Ok(None) };
+    let (Identity::Keyed { key, request, .. }, Some(mut brief)) =
+        (identity, BriefAnswer::begin(effect))
     else {
-        return false;
+        return Ok(Some(Traced::Effect(effect)));
     };
-    let resend = Identity::Numbered { request, retry_count: 1, may_be_copied, can_defer: false };
-    matches!(find_earlier(tenure, resend, deadline).await, Ok(Some(_)))
+    while let Some(hash) = brief.next_hash(key, request) {
+        match (LookUp { tenure, hashes: vec![hash] }).run(deadline).await? {
+            Some(word) if brief.push(word) => {}
+            Some(_) => return Ok(Some(Traced::Effect(Effect::UNKNOWN))),
+            // The rest is filed under the hash of the request that was answered.
+            None => return Err(Error::KeyReused),
+        }
+    }
+    let answer = brief.finish(&tenure.name).map(|answer| Traced::Answer(answer.into()));
+    Ok(Some(answer.unwrap_or(Traced::Effect(Effect::UNKNOWN))))
 }
 
 /// Whether any receipts are missing that would still be on record.
 pub(crate) async fn has_gap(tenure: &Tenure) -> Result<bool, Error> {
-    let look_up = LookUp { tenure, hashes: Vec::new(), if_lost: Some(Effect::UNKNOWN) };
+    let look_up = LookUp { tenure, hashes: Vec::new() };
     let records = tenure.digesting.records();
     Ok(look_up.in_digests(&records.digests).await?.is_some()
         || look_up.in_objects(&records).await?.is_some())
 }
 
+/// A record that is lost is taken to have held an attempt whose effect is unknown.
 struct LookUp<'a> {
     tenure: &'a Tenure,
     hashes: Vec<RequestHash>,
-    /// What a record that is lost is taken to say.
-    if_lost: Option<Effect>,
 }
 
 impl LookUp<'_> {
-    async fn run(&self, deadline: Instant) -> Earlier {
+    async fn run(&self, deadline: Instant) -> Found {
         let Tenure { context, digesting, clock, replica, .. } = self.tenure;
         // The sequencer has every receipt that will not have expired by then.
         let may_expire =
             |issued| issued + context.settings.idempotency_window <= clock.age_at(deadline);
         let in_tail = replica.read(|state: &State| {
             let old = state.tail_receipts().take_while(|it| may_expire(it.issued));
-            let matching = old.filter_map(Receipt::change).filter(|it| self.hashes.contains(&it.0));
+            let matching = old.flat_map(Receipt::changes).filter(|it| self.hashes.contains(&it.0));
             matching.map(|it| it.1).reduce(Effect::or)
         })?;
         let records = digesting.records();
@@ -224,7 +238,7 @@ impl LookUp<'_> {
         Ok([in_tail, in_objects, in_digests].into_iter().flatten().reduce(Effect::or))
     }
 
-    async fn in_objects(&self, records: &Records) -> Earlier {
+    async fn in_objects(&self, records: &Records) -> Found {
         let objects = || records.undigested.values();
         let read = |(info, held): (ReceiptsInfo, HeldTraces)| async move {
             let read =
@@ -235,15 +249,15 @@ impl LookUp<'_> {
         stream::iter(unread).map(read).buffered(CONCURRENT_READS).try_collect::<()>().await?;
         let found = objects().filter_map(|(_, held)| held.get()).filter_map(|(traces, _)| {
             let own = self.hashes.iter().find_map(|hash| traces.effect_of(*hash));
-            self.if_lost.and(traces.effect_of(GAP)).or(own)
+            traces.effect_of(GAP).or(own)
         });
         Ok(found.reduce(Effect::or))
     }
 
-    async fn in_digests(&self, digests: &Digests) -> Earlier {
+    async fn in_digests(&self, digests: &Digests) -> Found {
         let now = self.tenure.context.bucket.time_of_day();
-        if self.if_lost.is_some() && digests.gap_until > Some(now) {
-            return Ok(self.if_lost);
+        if digests.gap_until > Some(now) {
+            return Ok(Some(Effect::UNKNOWN));
         }
         let with_hashes = |info| self.hashes.iter().map(move |hash| (info, *hash));
         let wanted = Vec::from_iter(digests.current(now).into_iter().flat_map(with_hashes));
@@ -252,14 +266,14 @@ impl LookUp<'_> {
         Ok(found.into_iter().flatten().reduce(Effect::or))
     }
 
-    async fn in_digest(&self, info: DigestInfo, hash: RequestHash, now: i64) -> Earlier {
+    async fn in_digest(&self, info: DigestInfo, hash: RequestHash, now: i64) -> Found {
         let (Tenure { context, digesting, .. }, key) = (self.tenure, info.block_for(hash));
         if let Some(block) = context.cache.kept_block(key) {
             return Ok(effect_in(&block, hash, now));
         }
         let _turn = digesting.turns.acquire().await;
         let block = match info.read_block(&context.bucket, key).await {
-            Err(Error::Damaged(_)) => return Ok(self.if_lost),
+            Err(Error::Damaged(_)) => return Ok(Some(Effect::UNKNOWN)),
             read => read?,
         };
         context.cache.keep_block(key, block.clone());

@@ -33,6 +33,7 @@ use std::sync::Arc;
 
 use freshet_cluster::Incarnation;
 use freshet_format::ObjectId;
+use freshet_governor::Tenant;
 use freshet_host::Instant;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
@@ -308,13 +309,7 @@ impl Owner {
         identity: Identity,
         first: Option<FirstBinding>,
     ) -> Result<WriteOutcome, Failure> {
-        let outcome = self.writer.write(call, request, identity, first).await;
-        if matches!(outcome, Err(Failure::Error(Error::Overloaded { .. })))
-            && digests::would_stop_resend(&self.tenure, identity, call.deadline).await
-        {
-            return Err(Error::Overtaken.into());
-        }
-        outcome
+        self.writer.write(call, request, identity, first).await
     }
 
     /// Refuses a change for a reason that may not last, and stops its other attempts. If one of those
@@ -326,6 +321,23 @@ impl Owner {
         refusal: Error,
     ) -> Result<WriteOutcome, Failure> {
         self.writer.answer_unchanged(call, identity, Err(refusal)).await
+    }
+
+    /// The answer that this attempt's key has had. If it has had none, the outcome is unknown, and nothing is saved.
+    pub async fn recall_answer(
+        &self,
+        call: &Call,
+        identity: Identity,
+    ) -> Result<WriteOutcome, Error> {
+        self.writer.recall_answer(call, identity).await
+    }
+
+    /// Refuses a write of about this size, if the backlog has no room for it at present. It reserves nothing.
+    pub fn check_backlog(&self, tenant: Tenant, bytes: u64) -> Result<(), Error> {
+        let mut backlog = self.tenure().backlog.lock();
+        backlog.set_tenant(tenant);
+        // The size is a guess, which must not refuse a write for good.
+        backlog.check(bytes.min(backlog.batch_limit_bytes() / 2), self.tenure().context.host.now())
     }
 
     /// Saves the receipt of an attempt that fails because a customer's key is refused.

@@ -22,7 +22,6 @@ use crate::owner::collect::{Collector, Output};
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::tenure::Tenure;
 use crate::receipts::table::{self as receipt_table, ReceiptTable};
-use crate::receipts::unserved;
 use crate::replica::Update;
 
 /// A deletion is the repair, so it waits no longer than this for receipts that have all expired.
@@ -90,8 +89,6 @@ pub(crate) async fn load_receipts(
         return Ok(table);
     }
     let fill = move || {
-        let changes = lists.iter().flatten().filter(|it| unserved::may_be_change(it));
-        table.last_changes.unknown_until = changes.map(|it| it.issued).max();
         lists.into_iter().flatten().for_each(|receipt| table.remember(receipt));
         table
     };

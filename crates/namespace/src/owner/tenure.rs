@@ -74,6 +74,8 @@ pub struct Tenure {
     /// When a copy filled the namespace, while writes wait for the rewriting of its overdue rows.
     pub(crate) filled_overdue: parking_lot::Mutex<Option<Instant>>,
     pub(crate) clock: AgeClock,
+    /// The [date](freshet_storage::head::Deletion::dated) of the last deletion before this tenure.
+    earlier_deletion: Option<(Age, i64)>,
     /// When the receipts of the head that began the tenure may go, whatever the age.
     pub(crate) inherited_expiry: Instant,
     pub(crate) replica: Arc<Replica>,
@@ -151,6 +153,7 @@ impl Tenure {
             ),
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(age, now),
+            earlier_deletion: saved.head.deletion.and_then(|it| it.dated),
             inherited_expiry,
             renewals: Renewals::new(&saved.head.copies, age),
             digesting: Digesting::new(&saved.head),
@@ -284,6 +287,16 @@ impl Tenure {
 
     pub(crate) fn age(&self) -> Age {
         self.clock.age_at(self.context.host.now())
+    }
+
+    /// At least this much time has passed since the namespace had that `age`. The age never gains on real time,
+    /// but it loses what an owner that died had not saved. The date of a later deletion makes up for that.
+    pub(crate) fn least_time_since(&self, age: Age) -> Duration {
+        /// The store tells its time in whole seconds, to each of two nodes.
+        const ERROR_MS: i64 = 3_000;
+        let date = self.earlier_deletion.filter(|(then, _)| age <= *then).map(|(_, date)| date);
+        let by_date_ms = date.map_or(0, |date| self.context.bucket.time_of_day() - date - ERROR_MS);
+        self.age().0.saturating_sub(age.0).max(Duration::from_millis(by_date_ms.max(0) as u64))
     }
 
     /// What the head should record of the tail. `None` if that has not been read.

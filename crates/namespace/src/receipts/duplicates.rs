@@ -1,37 +1,45 @@
 //! The rules by which receipts decide whether an attempt at a change may be applied.
 //!
-//! For one window after an attempt was answered:
-//! - a repeat of its idempotency key gets the same answer, and another request under that key is
-//!   refused;
-//! - the same request with a lower retry count is refused. That may be a new write of the very same
-//!   bytes, so it is never answered as if it had been applied. Its client sends it again at once;
-//! - if it was applied, the same request with a higher count is *ambiguous*: it is either a resend
-//!   of that attempt, or belongs to a new call whose earlier attempts failed. It changes nothing, and
-//!   gets a definite answer only if that is right in both cases.
+//! **With a key,** the first final answer stands, a 424 included, and another request under that key is refused.
 //!
-//! The same count is a new write, and is applied, unless the client's transport may have copied the
-//! attempt. Then it is ambiguous if that count was applied, and otherwise must be sent again. A repeat that can be
-//! deferred is not applied as it is, but is asked for its client's [presence](super::presence).
+//! **With only a retry count,** for one window after an attempt was answered:
+//! - the same request with a lower count is refused. That may be a new write of the very same bytes, so it is never
+//!   answered as if it had been applied. Its client sends it again at once;
+//! - if it was applied, the same request with a higher count is *ambiguous*: it is either a resend of that attempt,
+//!   or belongs to a new call whose earlier attempts failed. It changes nothing, and gets a definite answer only if
+//!   that is right in both cases;
+//! - the same count is a new write, unless it deletes the namespace. That may be a transport's copy, so it is
+//!   ambiguous if that count was applied, and otherwise must be sent again.
 //!
-//! A request with neither a key nor a count may be a duplicate of any like it that was answered. If what it acts
-//! on has changed since, it is refused unless it changes nothing. An answer that rows remain asks for the same
-//! request again, and so does not count.
+//! **With neither,** a request is applied. Its receipt only says when its bytes were last answered, so that a
+//! repeat has to show its client's [presence](super::presence).
 //!
-//! While the receipts have a [gap](Receipt::gap), any attempt may belong to a call that was applied and forgotten.
-//! Only a key with a count of 0 is taken for a new call, and an SDK's first attempt is deferred to get that.
+//! While the receipts have a [gap](Receipt::gap), a client's key or count may belong to a call that was applied and
+//! forgotten, so neither changes anything.
 
-use freshet_model::{Error, Id, WriteOutcome};
+use freshet_model::{Error, WriteOutcome};
 use freshet_storage::age::Age;
 use freshet_storage::receipts::encrypted_answers::{alias, decrypt};
 use freshet_storage::receipts::{Effect, KeptAnswer, Kind, Receipt, Refusal, RequestHash};
 
-use super::identity::{Identity, KeyOrigin, Reach};
+use super::descriptions;
+use super::identity::{Identity, KeyOrigin};
 use super::table::ReceiptTable;
-use super::{descriptions, unserved};
 
-/// An anonymous request has no count, so its receipts have 0 in that place. They have this if
-/// a duplicate could already undo something.
-const OUTDATED: u8 = 1;
+/// The count in the receipt of a key's 424, which is beyond any that an SDK reaches.
+const NO_COUNT: u8 = u8::MAX - 1;
+
+/// What the bucket still records of an earlier attempt whose receipt may have expired.
+pub(crate) type Earlier = Result<Option<Traced>, Error>;
+
+/// See [`Earlier`].
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Traced {
+    /// Only what it did.
+    Effect(Effect),
+    /// What any attempt with its key is now to be told.
+    Answer(Box<Answer>),
+}
 
 /// What a client is finally told.
 pub(crate) type Answer = Result<WriteOutcome, Error>;
@@ -44,107 +52,106 @@ pub(crate) enum Verdict {
     Apply,
     /// It may be the resend of an attempt that had this effect.
     Ambiguous(Effect),
-    /// It may be a late copy of an attempt that changed nothing, or have been overtaken by one whose receipt
-    /// is missing, so it must change nothing.
-    /// If its client is still there, it can send the next count.
+    /// It may be a late copy of an attempt that changed nothing, or have been overtaken by one that has no receipt,
+    /// so it must change nothing.
     MayBeLate,
-    /// It may be a duplicate, and no count can show otherwise, so it must change nothing.
-    Repeated,
 }
 
 /// The table must hold every receipt that could concern the attempt.
-pub(crate) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Result<Verdict, Error> {
+pub(super) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Result<Verdict, Error> {
     let verdict = match identity {
-        Identity::Anonymous { request, reach } => judge_anonymous(table, request, reach, now),
+        Identity::Plain { .. } => Verdict::Apply,
         Identity::Keyed { key, request, origin, .. } => {
-            match judge_key(table, key, request, now)? {
+            match judge_key(table, key, request, origin, now)? {
                 // It needs no room, and no gap can hide it.
                 repeat @ Verdict::Repeat(_) => return Ok(repeat),
-                Verdict::Apply if matches!(origin, KeyOrigin::Deferral { is_old: true, .. }) => {
-                    Verdict::Ambiguous(Effect::UNKNOWN)
-                }
-                // Its copy may have been applied just before the cluster began to give keys.
-                Verdict::Apply
-                    if matches!(origin, KeyOrigin::Deferral { may_be_copied: true, .. }) =>
-                {
-                    table
-                        .numbered(request, now)
-                        .find_map(|(count, effect)| effect.filter(|_| count == 0))
-                        .map_or(Verdict::Apply, Verdict::Ambiguous)
-                }
+                Verdict::Apply => judge_new_key(table, request, origin, now),
                 verdict => verdict,
             }
         }
-        Identity::Numbered { request, retry_count, may_be_copied, .. } => {
-            match judge_count(table.numbered(request, now), retry_count, may_be_copied)? {
-                Verdict::Ambiguous(_) if table.last_changes.is_repeatable(request) => {
-                    Verdict::Apply
-                }
-                verdict => verdict,
-            }
+        Identity::Numbered { request, retry_count, may_be_copied } => {
+            judge_count(table.numbered(request, now), retry_count, may_be_copied)?
         }
     };
     let has_gap = table.has_gap(now) || table.has_expired_gap(now) && identity.may_be_old();
-    let is_unknown = verdict == Verdict::Apply && has_gap;
-    let verdict = if is_unknown { judge_in_gap(identity) } else { verdict };
-    let may_undo = verdict == Verdict::Apply && unserved::may_undo(table, identity, now)?;
-    let verdict = if may_undo { Verdict::Repeated } else { verdict };
+    let verdict = match identity {
+        _ if verdict != Verdict::Apply || !has_gap => verdict,
+        _ if identity.may_be_old() => Verdict::Ambiguous(Effect::UNKNOWN),
+        Identity::Numbered { .. } => Verdict::MayBeLate,
+        // Its presence shows whether it came after the gap.
+        Identity::Plain { .. } | Identity::Keyed { .. } => Verdict::Apply,
+    };
     table.check_room(identity).map(|()| verdict)
 }
 
-/// For an attempt that the receipts let through, though a digest knows of an `earlier` one.
-/// A receipt of the same kind says more than a digest can.
-pub(crate) fn judge_by_digest(
+/// For an attempt that the receipts let through, though a digest knows of an earlier one.
+pub(super) fn judge_by_digest(
     table: &ReceiptTable,
     identity: Identity,
-    earlier: Effect,
+    earlier: Traced,
     now: Age,
 ) -> Verdict {
+    let earlier = match earlier {
+        Traced::Answer(answer) => return Verdict::Repeat(*answer),
+        Traced::Effect(effect) => effect,
+    };
     let was_applied = earlier != Effect::NOTHING;
-    let has_receipt = match identity {
-        Identity::Numbered { request, .. } => table
-            .numbered(request, now)
-            .any(|(count, effect)| effect.is_some() || !was_applied && count > 1),
-        _ => !was_applied && unserved::has_receipt(table, identity, now),
-    };
-    match (has_receipt, was_applied) {
-        (true, _) => Verdict::Apply,
-        (false, true) => Verdict::Ambiguous(earlier),
-        (false, false) => Verdict::Repeated,
-    }
-}
-
-fn judge_in_gap(identity: Identity) -> Verdict {
+    // A receipt of the same kind says more than a digest can.
+    let says_more =
+        |(count, effect): (u8, Option<Effect>)| effect.is_some() || !was_applied && count > 1;
     match identity {
-        Identity::Keyed { retry_count: Some(0), .. } => Verdict::Apply,
-        Identity::Numbered { retry_count: 0, .. } => Verdict::MayBeLate,
-        _ => Verdict::Ambiguous(Effect::UNKNOWN),
+        Identity::Numbered { request, .. } if table.numbered(request, now).any(says_more) => {
+            Verdict::Apply
+        }
+        _ if was_applied => Verdict::Ambiguous(earlier),
+        Identity::Keyed { .. } => Verdict::Repeat(Err(key_was_refused())),
+        _ => Verdict::MayBeLate,
     }
 }
 
-fn judge_anonymous(table: &ReceiptTable, request: RequestHash, reach: Reach, now: Age) -> Verdict {
-    let answers = || table.dated(request, now);
-    let Some(latest) = answers().map(|(_, (issued, _))| issued).max() else {
-        return Verdict::Apply;
-    };
-    let changes = &table.last_changes;
-    let has_changed = changes.may_be_any_since(reach, latest);
-    let may_undo = answers().any(|(fate, _)| fate == OUTDATED)
-        || has_changed && !changes.is_repeatable(request);
-    if may_undo { Verdict::Repeated } else { Verdict::Apply }
+/// For a key that has no receipt.
+fn judge_new_key(
+    table: &ReceiptTable,
+    request: RequestHash,
+    origin: KeyOrigin,
+    now: Age,
+) -> Verdict {
+    match origin {
+        KeyOrigin::Deferral { is_old: true, .. } => Verdict::Ambiguous(Effect::UNKNOWN),
+        // Its earlier attempt may have gone by its count, just before the last node was upgraded.
+        KeyOrigin::Deferral { was_resend: true, .. } => table
+            .numbered(request, now)
+            .filter_map(|(_, effect)| effect)
+            .reduce(Effect::or)
+            .map_or(Verdict::Apply, Verdict::Ambiguous),
+        _ => Verdict::Apply,
+    }
+}
+
+fn key_was_refused() -> Error {
+    let text = "so it was when this change was first answered, and that answer stands. \
+                Make a new call, with a new `Idempotency-Key` if it had one";
+    Error::KeyRefused(text.into())
 }
 
 fn judge_key(
     table: &ReceiptTable,
     key: RequestHash,
     request: RequestHash,
+    origin: KeyOrigin,
     now: Age,
 ) -> Result<Verdict, Error> {
-    Ok(match table.keyed(key, now).or_else(|| table.keyed(alias(key), now)) {
+    let alias = alias(key);
+    // A token is bound to its request, whose hash may therefore be left out.
+    let is_deferred = matches!(origin, KeyOrigin::Deferral { .. });
+    Ok(match table.keyed(key, now).or_else(|| table.keyed(alias, now)) {
+        None if table.numbered(alias, now).next().is_some() => {
+            Verdict::Repeat(Err(key_was_refused()))
+        }
         None => Verdict::Apply,
         Some(
             KeptAnswer::Plain { request: first, .. } | KeptAnswer::Encrypted { request: first, .. },
-        ) if *first != request => {
+        ) if *first != request && !is_deferred => {
             return Err(Error::KeyReused);
         }
         Some(KeptAnswer::Plain { answer, .. }) => Verdict::Repeat(match answer.clone() {
@@ -189,7 +196,6 @@ impl Verdict {
             Self::Apply => Ok(()),
             Self::Repeat(_) | Self::Ambiguous(_) => Err(ambiguous()),
             Self::MayBeLate => Err(Error::Overtaken),
-            Self::Repeated => Err(Error::Repeated),
         }
     }
 
@@ -208,50 +214,6 @@ impl Verdict {
     }
 }
 
-/// As [`Verdict::check_applies`], for a write of the rows with these `ids`.
-pub(crate) fn check_writes<'a>(
-    table: &ReceiptTable,
-    identity: Identity,
-    verdict: &Verdict,
-    ids: impl Iterator<Item = &'a Id>,
-) -> Result<(), Error> {
-    match (verdict, identity) {
-        (Verdict::Repeated, Identity::Anonymous { request, .. })
-            if table.last_changes.refusals.may_write(request, ids) =>
-        {
-            Ok(())
-        }
-        _ => verdict.check_applies(),
-    }
-}
-
-/// What to file the receipt under, if an attempt that `arrived` then has changed nothing, and gets `answer`.
-/// It also keeps the [refusals](super::refusals) up to date.
-pub(crate) fn filed_as(
-    table: &mut ReceiptTable,
-    (identity, arrived): (Identity, Age),
-    verdict: &Verdict,
-    answer: &Answer,
-) -> Identity {
-    let Identity::Anonymous { request, reach } = identity else { return identity };
-    let is_first = *verdict == Verdict::Apply;
-    match answer.as_ref().map_err(Refusal::of) {
-        Ok(_) => table.last_changes.refusals.forget(request),
-        Err(Some(_)) => table.last_changes.refusals.note(request, is_first, arrived),
-        Err(None) => {}
-    }
-    // The answer may have been drawn from the state before a change that its receipt would follow.
-    let is_outdated = table.last_changes.any_since(reach, arrived)
-        || *verdict == Verdict::Repeated && answer.is_err();
-    let outdated = Identity::Numbered {
-        request,
-        retry_count: OUTDATED,
-        may_be_copied: false,
-        can_defer: false,
-    };
-    if is_outdated { outdated } else { identity }
-}
-
 fn ambiguous() -> Error {
     metrics::counter!("freshet_ambiguous_resends_total").increment(1);
     Error::Ambiguous
@@ -259,7 +221,7 @@ fn ambiguous() -> Error {
 
 /// The receipt, if any, to save before an attempt gets `answer`. An error that invites a resend
 /// leaves none, and nor does an unknown outcome, since it rules nothing out.
-pub(crate) fn issue(
+pub(super) fn issue(
     identity: Identity,
     answer: Result<&WriteOutcome, &Error>,
     is_change: bool,
@@ -273,14 +235,7 @@ pub(crate) fn issue(
         Err(error) => Err(Refusal::of(error)?),
     };
     let kind = match identity {
-        Identity::Anonymous { .. } if answer.as_ref().is_ok_and(|it| it.rows_remaining) => {
-            return None;
-        }
-        Identity::Anonymous { request, reach } => {
-            // A second run of a batch can undo its first, as when it deletes by what it patches.
-            let retry_count = if reach == Reach::Contents && answer.is_ok() { OUTDATED } else { 0 };
-            Kind::Numbered { request, retry_count, effect: None }
-        }
+        Identity::Plain { request } => Kind::Numbered { request, retry_count: 0, effect: None },
         Identity::Keyed { key, request, .. } => {
             // The description has a receipt of its own.
             let answer = answer.map(|it| WriteOutcome { description: None, ..it.clone() });
@@ -294,13 +249,20 @@ pub(crate) fn issue(
     Some(Receipt { issued: now, kind })
 }
 
-/// What a deferred change leaves besides its own receipt, by which a late copy of its first attempt is known
-/// for a repeat.
-pub(crate) fn issue_for_first_attempt(identity: Identity, now: Age) -> Option<Receipt> {
-    let Identity::Keyed { request, origin: KeyOrigin::Deferral { .. }, .. } = identity else {
-        return None;
+/// The same for an attempt that gets a 424. The log that cannot be read may hold an earlier answer to its key, and
+/// that must prevail once the log is back. So this is not filed as an answer, and counts only if there is none.
+pub(super) fn issue_for_refused_key(identity: Identity, now: Age) -> Option<Receipt> {
+    let (request, retry_count) = match identity {
+        Identity::Plain { request } => (request, 0),
+        Identity::Numbered { request, retry_count, .. } => (request, retry_count),
+        // The ending of a copy in the background has a receipt of its own.
+        Identity::Keyed { origin: KeyOrigin::Copy, .. } => return None,
+        Identity::Keyed { key, .. } => (alias(key), NO_COUNT),
     };
-    Some(Receipt { issued: now, kind: Kind::Numbered { request, retry_count: 0, effect: None } })
+    // That has a digest keep it.
+    let effect = identity.has_own_key().then_some(Effect::NOTHING);
+    let kind = Kind::Numbered { request, retry_count, effect };
+    identity.may_be_resend().then_some(Receipt { issued: now, kind })
 }
 
 #[cfg(test)]
@@ -318,12 +280,7 @@ mod tests {
     }
 
     fn numbered(retry_count: u8) -> Identity {
-        Identity::Numbered {
-            request: RequestHash(1),
-            retry_count,
-            may_be_copied: false,
-            can_defer: false,
-        }
+        Identity::Numbered { request: RequestHash(1), retry_count, may_be_copied: false }
     }
 
     fn keyed(request: u128) -> Identity {
@@ -331,7 +288,6 @@ mod tests {
             key: RequestHash(2),
             is_key_random: false,
             request: RequestHash(request),
-            retry_count: None,
             origin: KeyOrigin::Client,
         }
     }
@@ -408,6 +364,28 @@ mod tests {
             assert_eq!(judge(table, keyed(1), age(299)), Ok(Verdict::Repeat(answer)));
             assert_eq!(judge(table, keyed(2), age(299)), Err(Error::KeyReused));
             assert_eq!(judge(table, keyed(2), age(300)), Ok(Verdict::Apply));
+        }
+    }
+
+    #[test]
+    fn a_keys_424_stands_unless_the_log_turns_out_to_hold_an_earlier_answer() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        table.remember(issue_for_refused_key(keyed(1), age(1)).unwrap());
+        assert_eq!(judge(table, keyed(1), age(2)), Ok(Verdict::Repeat(Err(key_was_refused()))));
+        table.remember(issue(keyed(1), Ok(&deleting(1)), true, age(0)).unwrap());
+        assert_eq!(judge(table, keyed(1), age(2)), Ok(Verdict::Repeat(Ok(deleting(1)))));
+    }
+
+    #[test]
+    fn a_deferred_resend_does_not_repeat_an_attempt_that_went_by_its_count() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        assert!(is_applied(table, 0, 0));
+        let ambiguous = Verdict::Ambiguous(Effect::of(&deleting(1)));
+        for (was_resend, verdict) in [(false, Verdict::Apply), (true, ambiguous)] {
+            let (key, request) = (RequestHash(2), RequestHash(1));
+            let origin = KeyOrigin::Deferral { was_resend, is_old: false };
+            let fetch = Identity::Keyed { key, is_key_random: true, request, origin };
+            assert_eq!(judge(table, fetch, age(1)), Ok(verdict));
         }
     }
 

@@ -1,21 +1,19 @@
 //! Stops a late attempt that no receipt can recognise, by asking whether its client is still there.
 //!
 //! A client that times out closes its connection, sends its change again, and goes on to delete the same
-//! rows. The network may then deliver the first attempt, and hold back the hang-up behind it. If a
-//! deletion has lost the resend's receipt, that attempt looks like a new call. But only a new call has an
-//! open connection.
+//! rows. The network may then deliver the first attempt, and hold back the hang-up behind it. With no
+//! key, that attempt looks like a new call of the same bytes. But only a new call has an open connection.
 //!
 //! So if another attempt at a change may have been answered, the owner sends the router a reading of its
 //! clock. The router probes the connection, and if that is open sends the change again with the reading.
 //! Only one clock is compared with itself, so this holds for a router that was frozen too.
 //!
-//! An SDK can be asked in a way that passes through proxies: its attempt is deferred, and only a live call fetches that.
+//! A proxy answers a probe in its client's place, so one that hides a hang-up defeats this.
 
 use std::time::Duration;
 
 use freshet_host::Instant;
 use freshet_model::Error;
-use freshet_storage::age::{Age, AgeClock};
 use serde::{Deserialize, Serialize};
 
 /// A probe is out of date once its namespace has moved. A change whose client has passed this many goes through.
@@ -39,12 +37,6 @@ pub struct Probes {
     /// How many of them it has passed for this change.
     #[serde(default)]
     pub passed: u8,
-    /// Whether it would defer the change, if that were refused as [overtaken](Error::Overtaken).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub can_defer: bool,
-    /// Whether the change shows that its connection is a proxy's, which passes any probe.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_proxied: bool,
     /// If it is a fetch: how long before that its call was deferred.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token_age: Option<Duration>,
@@ -55,7 +47,6 @@ pub struct Probes {
 pub struct Presence {
     open_after: Option<Instant>,
     probes_passed: u8,
-    pub(crate) is_proxied: bool,
     /// If it is a fetch: when it arrived, and how old its call was by then.
     call_age: Option<(Instant, Duration)>,
 }
@@ -68,7 +59,6 @@ impl Presence {
         Self {
             open_after,
             probes_passed: probes.passed,
-            is_proxied: probes.is_proxied,
             call_age: probes.token_age.map(|age| (arrived, age + waited)),
         }
     }
@@ -78,24 +68,10 @@ impl Presence {
         self.open_after.is_some_and(|it| it + span >= now) || self.probes_passed >= MAX_PROBES
     }
 
-    /// Refuses a first attempt unless its call began after the last receipt that is missing was `issued`.
-    pub(crate) fn check_began_after(
-        self,
-        issued: Age,
-        clock: AgeClock,
-        now: Instant,
-    ) -> Result<(), Error> {
-        match self.call_age.map(|(arrived, age)| age + (now - arrived)) {
-            // A namespace's age never gains on real time.
-            Some(age) if issued + age >= clock.age_at(now) => Err(Error::Ambiguous),
-            None if self.is_proxied => Err(Error::Overloaded {
-                reason: "this namespace has lost the record of its latest changes, and a proxy may \
-                         still hold a duplicate of one: try again in five minutes, or at a node itself"
-                    .into(),
-                retry_after: Duration::from_secs(5),
-            }),
-            _ => self.check_after(clock.time_of(issued)),
-        }
+    /// Refuses a fetch unless its call began within the `span` before `now`.
+    pub(crate) fn check_call_is_newer(self, span: Duration, now: Instant) -> Result<(), Error> {
+        let is_older = self.call_age.is_some_and(|(arrived, age)| age + (now - arrived) >= span);
+        if is_older { Err(Error::Ambiguous) } else { Ok(()) }
     }
 
     /// Refuses the attempt unless its client was there after another may have been `answered`.

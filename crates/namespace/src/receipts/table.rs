@@ -12,7 +12,6 @@ use freshet_storage::age::Age;
 use freshet_storage::receipts::{Effect, Gap, KeptAnswer, Kind, Receipt, RequestHash};
 
 use super::identity::Identity;
-use super::last_changes::LastChanges;
 
 /// The memory for keys, and as much again for retry counts, so that neither crowds the other out.
 /// With the default window, that is enough for 4,600 keys and 11,000 counts a second.
@@ -36,8 +35,6 @@ pub(crate) struct ReceiptTable {
     end_of_gap: Option<Age>,
     /// When receipts last went missing that had expired.
     expired_gap: Option<Age>,
-    last_issued: Age,
-    pub last_changes: LastChanges,
 }
 
 #[derive(Default)]
@@ -71,14 +68,7 @@ pub(crate) fn no_room_for(bytes: u64, limit_bytes: u64) -> Error {
 
 impl ReceiptTable {
     pub fn new(window: Duration) -> Self {
-        Self {
-            window,
-            spans: BTreeMap::new(),
-            end_of_gap: None,
-            last_issued: Age::default(),
-            expired_gap: None,
-            last_changes: LastChanges::default(),
-        }
+        Self { window, spans: BTreeMap::new(), end_of_gap: None, expired_gap: None }
     }
 
     /// What became of the latest request under this key.
@@ -95,11 +85,6 @@ impl ReceiptTable {
     /// Whether older ones have gone missing within the window.
     pub fn has_expired_gap(&self, now: Age) -> bool {
         self.expired_gap.is_some_and(|issued| !self.is_expired(issued, now))
-    }
-
-    /// When any request was last answered.
-    pub fn last_issued(&self) -> Age {
-        self.last_issued
     }
 
     /// When the last missing receipt was issued.
@@ -128,9 +113,7 @@ impl ReceiptTable {
     pub fn check_room(&self, identity: Identity) -> Result<(), Error> {
         let bytes = |span: &Span| match identity {
             Identity::Keyed { .. } => span.key_bytes,
-            Identity::Numbered { .. } | Identity::Anonymous { .. } => {
-                span.counts.len() * COUNT_BYTES
-            }
+            Identity::Numbered { .. } | Identity::Plain { .. } => span.counts.len() * COUNT_BYTES,
         };
         if self.spans.values().map(bytes).sum::<usize>() < MAX_BYTES { Ok(()) } else { Err(full()) }
     }
@@ -138,13 +121,12 @@ impl ReceiptTable {
     /// About the memory that it takes.
     pub fn bytes(&self) -> u64 {
         let bytes = |span: &Span| (span.key_bytes + span.counts.len() * COUNT_BYTES) as u64;
-        self.spans.values().map(bytes).sum::<u64>() + self.last_changes.refusals.bytes()
+        self.spans.values().map(bytes).sum()
     }
 
     /// Receipts may come in any order, but one with an answer must come before its outline.
     pub fn remember(&mut self, receipt: Receipt) {
         let (bytes, Receipt { issued, kind }) = (receipt.memory_bytes(), receipt);
-        self.last_issued = self.last_issued.max(issued);
         let span = self.spans.entry(self.end_of_span(issued)).or_default();
         match kind {
             Kind::Keyed { key, answer } => {
@@ -176,7 +158,6 @@ impl ReceiptTable {
 
     /// Frees the spans whose receipts have all expired.
     pub fn expire(&mut self, now: Age) {
-        self.last_changes.refusals.expire(|refused| refused + self.window <= now);
         while self.spans.first_key_value().is_some_and(|(end, _)| self.is_expired(*end, now)) {
             self.spans.pop_first();
         }
@@ -195,15 +176,10 @@ mod tests {
         key: RequestHash(3),
         is_key_random: false,
         request: RequestHash(4),
-        retry_count: None,
         origin: KeyOrigin::Client,
     };
-    const NUMBERED: Identity = Identity::Numbered {
-        request: RequestHash(4),
-        retry_count: 0,
-        may_be_copied: false,
-        can_defer: false,
-    };
+    const NUMBERED: Identity =
+        Identity::Numbered { request: RequestHash(4), retry_count: 0, may_be_copied: false };
 
     #[test]
     fn a_table_that_is_full_of_keys_refuses_only_keys_until_they_expire() {

@@ -1,7 +1,7 @@
-//! The bodies of deferred changes that are too large for their tokens.
+//! The bodies of deferred changes that one node holds, because they are too large for their tokens.
 //!
-//! Until its change is answered, a body stands for a request in flight, and gives way to nothing. It stays after
-//! that too, since the answer may be lost. But it then gives way to any newer body of the same tenant.
+//! A body stands for a request in flight, and gives way to nothing. It goes once its change has been answered,
+//! since the receipt then answers any further fetch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,115 +10,143 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_governor::{Governor, Pool, Reservation, Tenant, UNCHARGED_REQUEST_BYTES};
 use freshet_host::{Host, Instant, Task};
+use freshet_model::Error;
 use parking_lot::Mutex;
 
-use crate::forward::Request;
 use crate::limits::SMALL_BODY_BYTES;
 
 /// From a body's last use. For so long the SDKs wait for an answer.
 pub(super) const HOLD_TIME: Duration = Duration::from_secs(60);
 /// A live SDK fetches at once, and after a failure it does so again within this time.
 const FETCH_TIME: Duration = Duration::from_secs(8);
-/// Ordinary requests cannot make a body give way. So if a tenant's take more than one part in this many of its
-/// memory, an answered one stays only briefly: past an SDK's first retry, but not its last.
-const NEGLIGIBLE_ONE_IN: u64 = 32;
-const BRIEF_HOLD_TIME: Duration = Duration::from_secs(2);
-
-/// How much of a tenant's memory for requests some bodies may take.
-struct Limit {
-    memory_one_in: usize,
-    /// It bounds the search for room.
-    bodies: usize,
-}
-
-/// The other half is for parsing and applying them.
-const UNANSWERED: Limit = Limit { memory_one_in: 2, bodies: 16_384 };
-/// Beyond this, answered bodies are dropped.
-const ALL: Limit = Limit { memory_one_in: 8, bodies: 1024 };
+/// Bodies may take one part in this many of a tenant's memory for requests. The rest is for parsing and applying them.
+const MEMORY_ONE_IN: u64 = 2;
 /// A new body counts so many times over, so that a few large ones leave room for each other's rows.
-const NEW_BODY_WEIGHT: usize = 4;
+const NEW_BODY_WEIGHT: u64 = 4;
+/// About what a body's entry takes.
+const ENTRY_BYTES: u64 = 128;
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) struct HeldBodies {
     host: Host,
     memory: Governor,
-    bodies: Arc<Mutex<BTreeMap<(Tenant, u64), Held>>>,
+    tenants: Arc<Mutex<Tenants>>,
+}
+
+/// Only those that have a body here.
+type Tenants = BTreeMap<Tenant, Share>;
+
+struct Share {
+    bodies: BTreeMap<u64, Held>,
+    memory: Reservation,
+    _expiry: Task<()>,
 }
 
 struct Held {
     body: Bytes,
     last_used: Instant,
-    is_answered: bool,
-    expiry: Task<()>,
-    _memory: Reservation,
+}
+
+/// Whether a body's bytes count against its tenant already.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Charged {
+    /// As those of its client's request, which is about to end. A small request's are free.
+    ToRequest,
+    No,
 }
 
 impl HeldBodies {
-    pub(super) fn new(host: Host, memory: Governor) -> Self {
-        Self { host, memory, bodies: Arc::default() }
+    pub(crate) fn new(host: Host, memory: Governor) -> Self {
+        Self { host, memory, tenants: Arc::default() }
     }
 
-    /// The id under which the request's body is now held. `None` if there is no room.
-    pub(super) fn hold(&self, &Request { id, tenant, ref body, .. }: &Request) -> Option<u64> {
-        let pool_bytes = self.memory.largest_bytes(Pool::Requests) as usize;
-        let fits = |limit: Limit, (count, bytes): (usize, usize)| {
-            let bytes = bytes + NEW_BODY_WEIGHT * body.len();
-            count == 0 || count < limit.bodies && bytes <= pool_bytes / limit.memory_one_in
-        };
-        let mut bodies = self.bodies.lock();
-        let (mut total, mut answered) = ((0, 0), Vec::new());
-        for (key, held) in bodies.range((tenant, 0)..=(tenant, u64::MAX)) {
-            total = (total.0 + 1, total.1 + held.body.len());
-            answered.extend(held.is_answered.then_some((held.last_used, *key)));
+    pub(super) fn hold(
+        &self,
+        (tenant, id): (Tenant, u64),
+        body: &Bytes,
+        charged: Charged,
+    ) -> Result<(), Error> {
+        let (bytes, limit_bytes) = (charge(body), self.memory.largest_bytes(Pool::Requests));
+        let mut tenants = self.tenants.lock();
+        if let Some(share) = tenants.get(&tenant) {
+            if share.bodies.contains_key(&id) {
+                return Ok(());
+            }
+            if share.memory.bytes() + NEW_BODY_WEIGHT * bytes > limit_bytes / MEMORY_ONE_IN {
+                let reason = "this key has too many large writes under way".into();
+                return Err(Error::Overloaded { reason, retry_after: Duration::from_secs(1) });
+            }
         }
-        answered.sort_unstable_by(|first, second| second.cmp(first));
-        while let Some((_, oldest)) = answered.pop_if(|_| !fits(ALL, total)) {
-            total = (total.0 - 1, total.1 - bodies.remove(&oldest)?.body.len());
+        let share = tenants.entry(tenant).or_insert_with(|| Share {
+            bodies: BTreeMap::new(),
+            memory: self.memory.reserve(Pool::Requests, tenant),
+            _expiry: self.expire(tenant),
+        });
+        if charged == Charged::ToRequest && bytes > UNCHARGED_REQUEST_BYTES {
+            share.memory.force(bytes);
+        } else if let Err(refusal) = share.memory.grow(bytes) {
+            if share.bodies.is_empty() {
+                tenants.remove(&tenant);
+            }
+            return Err(refusal.into());
         }
-        if !fits(UNANSWERED, total) {
-            return None;
-        }
-        // No connection bounds these, so none of their memory is free.
-        let _memory = self.memory.reserve(Pool::Requests, tenant);
-        _memory.grow(body.len() as u64 + UNCHARGED_REQUEST_BYTES).ok()?;
         // A small one may be a slice of its connection's whole buffer.
         let is_small = body.len() <= SMALL_BODY_BYTES;
         let body = if is_small { Bytes::copy_from_slice(body) } else { body.clone() };
-        let (last_used, expiry) = (self.host.now(), self.expire((tenant, id), HOLD_TIME));
-        bodies.insert((tenant, id), Held { body, last_used, is_answered: false, expiry, _memory });
-        Some(id)
+        share.bodies.insert(id, Held { body, last_used: self.host.now() });
+        Ok(())
     }
 
-    fn expire(&self, key: (Tenant, u64), after: Duration) -> Task<()> {
-        let (host, all) = (self.host.clone(), Arc::downgrade(&self.bodies));
+    /// Whether `body` can wait for its place without keeping the held ones from being parsed.
+    pub(super) fn may_wait(&self, tenant: Tenant, body: &Bytes) -> bool {
+        self.memory.reserve(Pool::Requests, tenant).check(NEW_BODY_WEIGHT * charge(body)).is_ok()
+    }
+
+    /// Drops the tenant's unused bodies, until its share goes with the last.
+    fn expire(&self, tenant: Tenant) -> Task<()> {
+        let (host, tenants) = (self.host.clone(), Arc::downgrade(&self.tenants));
         self.host.spawn(async move {
-            host.sleep(after).await;
-            all.upgrade().map(|all| all.lock().remove(&key));
+            loop {
+                host.sleep(EXPIRY_INTERVAL).await;
+                let Some(tenants) = tenants.upgrade() else { return };
+                let (mut tenants, now) = (tenants.lock(), host.now());
+                let bodies = tenants.get(&tenant).into_iter().flat_map(|share| &share.bodies);
+                let expired = bodies.filter(|(_, held)| held.last_used + HOLD_TIME <= now);
+                for id in Vec::from_iter(expired.map(|(id, _)| *id)) {
+                    remove(&mut tenants, tenant, id);
+                }
+            }
         })
     }
 
-    /// Empty if it is gone.
-    pub(crate) fn get(&self, tenant: Tenant, id: u64) -> Bytes {
-        let mut bodies = self.bodies.lock();
-        let Some(held) = bodies.get_mut(&(tenant, id)) else { return Bytes::new() };
-        (held.last_used, held.expiry) = (self.host.now(), self.expire((tenant, id), HOLD_TIME));
-        held.body.clone()
+    pub(crate) fn get(&self, tenant: Tenant, id: u64) -> Option<Bytes> {
+        let mut tenants = self.tenants.lock();
+        let held = tenants.get_mut(&tenant)?.bodies.get_mut(&id)?;
+        held.last_used = self.host.now();
+        Some(held.body.clone())
     }
 
-    /// Lets it give way to others.
-    pub(crate) fn note_answered(&self, tenant: Tenant, id: u64) {
-        let mut bodies = self.bodies.lock();
-        let own = bodies.range((tenant, 0)..=(tenant, u64::MAX));
-        let bytes: u64 = own.map(|(_, held)| held.body.len() as u64).sum();
-        let Some(held) = bodies.get_mut(&(tenant, id)) else { return };
-        (held.last_used, held.is_answered) = (self.host.now(), true);
-        if bytes > self.memory.largest_bytes(Pool::Requests) / NEGLIGIBLE_ONE_IN {
-            held.expiry = self.expire((tenant, id), BRIEF_HOLD_TIME);
-        }
+    pub(crate) fn release(&self, tenant: Tenant, id: u64) {
+        let _held = remove(&mut self.tenants.lock(), tenant, id);
     }
 
     /// Whether a client may be about to fetch one, so that the node should not stop yet.
     pub(crate) fn is_any_awaited(&self) -> bool {
-        let now = self.host.now();
-        self.bodies.lock().values().any(|it| !it.is_answered && now < it.last_used + FETCH_TIME)
+        let (now, tenants) = (self.host.now(), self.tenants.lock());
+        tenants.values().flat_map(|it| it.bodies.values()).any(|it| now < it.last_used + FETCH_TIME)
     }
+}
+
+fn charge(body: &Bytes) -> u64 {
+    body.len() as u64 + ENTRY_BYTES
+}
+
+fn remove(tenants: &mut Tenants, tenant: Tenant, id: u64) -> Option<Held> {
+    let share = tenants.get_mut(&tenant)?;
+    let held = share.bodies.remove(&id)?;
+    share.memory.shrink(charge(&held.body));
+    if share.bodies.is_empty() {
+        tenants.remove(&tenant);
+    }
+    Some(held)
 }

@@ -1,75 +1,60 @@
 //! Gives an SDK's call the idempotency key that it lacks.
 //!
-//! Retry counts do not say which attempts belong to one call, so an owner must refuse whatever might be
-//! a duplicate. But the SDKs send `Prefer: respond-async`: after a 202 they fetch its `Location`, retry
-//! that fetch as they would the request, and never send the request itself again. So a node can *defer*
-//! a call's first attempt. It applies nothing, and answers 202 with a [`token`] that holds a new key.
-//! Fetching the token applies the change under that key. An attempt that was abandoned, or that a
-//! transport has sent again, has nobody to fetch its token.
+//! Retry counts do not say which attempts belong to one call, and a proxy or a runtime may copy an attempt unknown to
+//! the SDK. But current SDKs send `Prefer: respond-async`: after a 202 they fetch its `Location`, retry that fetch as
+//! they would the request, and never send the request itself again. So a node *defers* every such attempt. It applies
+//! nothing, and answers 202 with a [`token`] that holds a new key. Fetching the token applies the change under that key.
 //!
-//! That costs a round trip, so only these first attempts are deferred:
-//! - any from a JavaScript runtime that may send it twice;
-//! - one that repeats a recent request, since it may be a late copy of that;
-//! - a deletion, since HTTP lets transports and proxies send a DELETE twice;
-//! - any that fits a token and comes through a proxy, which may be set to send it twice;
-//! - a copy, whose resend must go on with that very copy, and not with one that was abandoned;
-//! - one that would be refused, since its resend could pass for a duplicate of an earlier call.
-//!
-//! A later attempt is never deferred, since an earlier one may have been applied.
+//! A call sees only one 202, so it has only one key. Its other attempts and their copies have nobody to fetch their
+//! tokens, and none of them needs to be recognised.
 
 mod held;
+mod holders;
 mod token;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_bucket::Bucket;
-use freshet_cluster::{Cluster, FORMAT_5, FORMAT_6, FORMAT_7, Role, Service, Standing, Wire};
-use freshet_governor::{Governor, Tenant};
+use freshet_cluster::{Cluster, FORMAT_8, Role};
+use freshet_governor::Tenant;
 use freshet_host::{Host, Instant};
 use freshet_model::{Error, Name};
 use freshet_storage::receipts::RequestHash;
 use http::HeaderMap;
 use http::request::Parts as Head;
 
-use self::held::HeldBodies;
+pub(crate) use self::held::HeldBodies;
+pub(crate) use self::holders::{BodyId, Holders, Offer, Releases};
 use self::token::Body;
 pub(crate) use self::token::Token;
 use crate::audit_headers::recorded_headers;
 use crate::endpoint::Operation;
-use crate::forward::{Message, Request};
+use crate::forward::Request;
 use crate::identity;
+use crate::keys::quotas::Usage;
 use crate::reply::Reply;
 
 /// A token carries a body of up to this size. Its address then stays near 2 KB, which proxies allow.
 pub(crate) const MAX_CARRIED_BYTES: usize = 1024;
-
-/// Why an attempt is deferred.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Cause {
-    /// All of its kind are.
-    Operation,
-    /// It would get a 429 or a 503.
-    Refusal,
-    /// Another copy of it may be applied.
-    MayBeDuplicate,
-}
 
 /// One node's means to defer changes, and to take up those that any node has deferred.
 pub(crate) struct Deferrals {
     host: Host,
     bucket: Bucket,
     cluster: Cluster,
-    pub(crate) held: HeldBodies,
+    /// A call counts once against its key's rate, so its fetch has a count of its own.
+    pub(crate) fetches: Usage,
 }
 
 impl Deferrals {
-    pub(crate) fn new(host: Host, bucket: Bucket, cluster: Cluster, memory: Governor) -> Self {
-        Self { held: HeldBodies::new(host.clone(), memory), host, bucket, cluster }
+    pub(crate) fn new(host: Host, bucket: Bucket, cluster: Cluster) -> Self {
+        Self { host, bucket, cluster, fetches: Usage::default() }
     }
 
-    /// Any node may get a fetch, so nothing is deferred until all can read tokens.
-    pub(crate) fn is_on(&self) -> bool {
-        self.cluster.view().roster.is_on(FORMAT_5)
+    /// Whether every node defers every attempt, and can hold a body for another.
+    pub(crate) fn are_all_upgraded(&self) -> bool {
+        self.cluster.view().roster.all_have(FORMAT_8)
     }
 
     /// Whether some other node is serving, and not stopping.
@@ -79,34 +64,26 @@ impl Deferrals {
         members.any(|it| it.role == Role::Node && it.weight > 0 && Some(it.incarnation) != view.me)
     }
 
-    /// Whether a change with these headers may be deferred.
-    pub(crate) fn is_allowed(&self, headers: &HeaderMap) -> bool {
-        identity::is_first_without_key(headers)
-            && identity::fetches_answers(headers)
-            && self.is_on()
+    /// Whether this attempt at a change is to be deferred.
+    pub(crate) fn applies_to(&self, request: &Request, headers: &HeaderMap) -> bool {
+        // An older node may have applied an earlier attempt, and holds no body for us. The others go by their counts.
+        let suits_older_nodes =
+            request.retry_count == Some(0) && request.body.len() <= MAX_CARRIED_BYTES;
+        identity::asks_to_be_deferred(headers) && (suits_older_nodes || self.are_all_upgraded())
     }
 
-    /// The 202 for a first attempt that was refused, or that was not even tried. `None` if it cannot be deferred.
-    pub(crate) fn defer(&self, request: &Request, head: &Head, cause: Cause) -> Option<Reply> {
-        let is_start = request.operation == Operation::StartCopy;
-        let body = match cause {
-            // An earlier build would take its fetch for a poll.
-            _ if is_start && !self.cluster.view().roster.all_have(FORMAT_7) => return None,
-            _ if request.body.len() <= MAX_CARRIED_BYTES => Body::Carried(request.body.clone()),
-            // A held body is lost with this node. Only what may be a duplicate has more to gain than to lose.
-            Cause::MayBeDuplicate => {
-                Body::Held { node: self.cluster.view().me?, id: self.held.hold(request)? }
-            }
-            Cause::Operation | Cause::Refusal => return None,
+    /// The 202 for a change. Its token carries the body, unless that has `holders`.
+    pub(crate) fn accept(&self, request: &Request, head: &Head, holders: Option<Holders>) -> Reply {
+        let body = match holders {
+            Some(Holders { node, id, spare }) => Body::Held { node, id, spare },
+            None => Body::Carried(request.body.clone()),
         };
-        let token = self.seal(
-            request,
-            &Token {
-                is_start,
-                waits: cause == Cause::MayBeDuplicate,
-                ..self.issue(request, body, &recorded_headers(&head.headers))
-            },
-        );
+        let token = Token {
+            is_start: request.operation == Operation::StartCopy,
+            was_resend: request.retry_count > Some(0),
+            ..self.issue(request, body, &recorded_headers(&head.headers))
+        };
+        let token = self.seal(request, &token);
         // A relative address also works behind a proxy that serves the API under a prefix.
         let depth = head.uri.path().matches('/').count() - 1;
         let root =
@@ -114,7 +91,7 @@ impl Deferrals {
         let location = format!("{root}v1/namespaces/{}/operations/{token}", request.name);
         metrics::counter!("freshet_deferred_changes_total").increment(1);
         let running = Reply::ok(&br#"{"status":"running"}"#[..]);
-        Some(Reply { status: 202, location: Some(location.into()), ..running })
+        Reply { status: 202, location: Some(location.into()), ..running }
     }
 
     /// A token that carries the body of `request`, which must be small, and that token's text.
@@ -134,7 +111,7 @@ impl Deferrals {
             dated_ms: Some(self.bucket.time_of_day()),
             issuer: self.cluster.view().latest_me.zip(Some(self.host.now() - Instant::default())),
             is_start: false,
-            waits: false,
+            was_resend: false,
             gzipped: request.gzipped,
             api_key: request.api_key.map(|id| id.to_string()),
             headers: headers
@@ -155,56 +132,22 @@ impl Deferrals {
         token.ok_or_else(|| Error::Invalid("there is no such operation".into()).into())
     }
 
-    /// Tells the node that holds a change's body, if any does, that the change has its answer.
-    pub(crate) fn note_answered(&self, tenant: Tenant, token: &Token) {
-        let Body::Held { node, id } = token.body else { return };
-        if self.cluster.view().own_incarnations.contains(&node) {
-            return self.held.note_answered(tenant, id);
-        }
-        let (host, cluster) = (self.host.clone(), self.cluster.clone());
-        self.host.detach(async move {
-            let call = cluster.call(node, Service::Forward, Message::Answered(tenant, id).encode());
-            // If this is lost, the body expires.
-            let _ = host.timeout(held::HOLD_TIME, call).await;
-        });
-    }
-
     /// Makes `fetch` the change that its `token` stands for, and says how old that is.
-    pub(crate) async fn take_up(
-        &self,
-        fetch: &mut Request,
-        token: &Token,
-    ) -> Result<Duration, Reply> {
+    pub(crate) async fn take_up(&self, fetch: &mut Request, token: &Token) -> Duration {
         let age = token.age(&self.bucket, &self.cluster).await;
         fetch.is_token_old = age > token::OLD_AFTER;
-        if fetch.is_token_old && !self.cluster.view().roster.all_have(FORMAT_6) {
-            return Err(given_up("its address has expired"));
-        }
-        fetch.body = match &token.body {
-            Body::Carried(body) => body.clone(),
-            Body::Held { node, id } => {
-                let view = self.cluster.view();
-                let is_evicted = matches!(view.standing(*node), Standing::Evicted { .. });
-                let body = if view.own_incarnations.contains(node) || is_evicted {
-                    self.held.get(fetch.tenant, *id)
-                } else {
-                    let message = Message::HeldBody(fetch.tenant, *id).encode();
-                    let call = self.cluster.call(*node, Service::Forward, message);
-                    let body = self.host.timeout(held::HOLD_TIME / 2, call).await.ok();
-                    let silent = "the node that holds the request's body did not reply, so the \
-                                  write may or may not have been applied";
-                    body.and_then(Result::ok).ok_or_else(|| Error::Unsettled(silent.into()))?
-                };
-                Some(body)
-                    .filter(|it| !it.is_empty())
-                    .ok_or_else(|| given_up("its body is gone"))?
+        (fetch.body, fetch.held) = match token.body {
+            Body::Carried(ref body) => (body.clone(), None),
+            Body::Held { node, id, spare } => {
+                (Bytes::new(), Some(Holders { node, id, spare }.into()))
             }
         };
+        fetch.retry_count = Some(token.was_resend.into());
         (fetch.idempotency_key, fetch.is_key_random) = (Some(token.key), true);
         fetch.was_deferred = true;
         // The answer is wrapped, which takes its plain text.
         (fetch.gzipped, fetch.accepts_gzip) = (token.gzipped, false);
-        Ok(age)
+        age
     }
 }
 
@@ -216,9 +159,4 @@ pub(crate) fn finished(reply: Reply) -> Reply {
     }
     let parts = [&br#"{"status":"finished","result":{"success":"#[..], &reply.body, b"}}"];
     Reply { body: parts.concat().into(), ..reply }
-}
-
-fn given_up(reason: &str) -> Reply {
-    let text = format!("the write may or may not have been applied, and {reason}: call it again");
-    Reply { is_final: true, ..Error::Unsettled(text).into() }
 }

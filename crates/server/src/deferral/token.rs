@@ -47,9 +47,9 @@ pub(crate) struct Token {
     /// Whether it stands for the deferred start of a copy in the background, and not for that copy.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_start: bool,
-    /// Whether its fetch waits a while for room. The SDKs retry a fetch less often than they would the change.
+    /// Whether the attempt that was deferred had a count above 0.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) waits: bool,
+    pub(super) was_resend: bool,
     /// The id of the API key that sent the change, which alone may fetch it.
     #[serde(default)]
     pub(super) api_key: Option<String>,
@@ -63,10 +63,12 @@ pub(crate) struct Token {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     Carried(Bytes),
-    /// It is among that node's [held bodies](super::held).
+    /// The fields of its [`Holders`](super::Holders).
     Held {
         node: Incarnation,
         id: u64,
+        #[serde(default)]
+        spare: Option<Incarnation>,
     },
 }
 

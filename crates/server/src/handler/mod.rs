@@ -1,5 +1,6 @@
 //! One attempt at a request on the node thought to own or follow its namespace: parse, call, render.
 
+mod deferred;
 mod held;
 pub(crate) mod holder;
 mod part;
@@ -24,6 +25,7 @@ use freshet_storage::receipts::Refusal;
 use futures::FutureExt;
 
 use crate::admission::{Admission, too_many_queries};
+use crate::deferral::{HeldBodies, Releases};
 use crate::endpoint::Operation;
 use crate::facts::{Facts, IdLabels};
 use crate::forward::{Attempt, Outcome, Request};
@@ -48,6 +50,8 @@ pub(crate) struct Owner {
     pub(crate) limits: Limits,
     pub(crate) running: Running,
     pub(crate) parts: held::HeldParts,
+    pub(crate) held: HeldBodies,
+    pub(crate) releases: Releases,
     pub(crate) new_pins: pins::NewPins,
 }
 
@@ -121,6 +125,9 @@ impl Owner {
         let reply = match request.operation {
             Operation::Query => self.query(&work).boxed().await,
             Operation::Part => self.part(&work).boxed().await,
+            _ if let Some(holders) = request.held.as_deref() => {
+                share.scope(self.change_with_held_body(&work, *holders).boxed()).await
+            }
             operation if operation.changes_state() => {
                 share.scope(self.change(&mut work).boxed()).await
             }
@@ -178,7 +185,7 @@ impl Owner {
     }
 
     async fn identity(&self, work: &Work<'_>) -> Identity {
-        identity::of(&self.host, work.request).await
+        identity::of(&self.host, &self.cluster, work.request).await
     }
 
     pub(crate) fn body_memory(&self, tenant: Tenant) -> BodyMemory {

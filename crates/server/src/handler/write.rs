@@ -89,7 +89,10 @@ impl Owner {
         refusal: Option<Error>,
     ) -> Result<(WriteOutcome, i64), Failure> {
         let (mut identity, starter) = match request.starts.as_deref() {
-            Some(key) => (identity::of(&self.host, &request.of_copy(*key)).await, Some(identity)),
+            Some(key) => (
+                identity::of(&self.host, &self.cluster, &request.of_copy(*key)).await,
+                Some(identity),
+            ),
             None => (identity, None),
         };
         if let Identity::Keyed { origin, .. } = &mut identity {

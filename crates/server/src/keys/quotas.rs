@@ -104,16 +104,6 @@ impl Usage {
         }
     }
 
-    /// Takes back the count of one request.
-    pub(crate) fn uncount(&self, tenant: Tenant, per_second: NonZeroU32) {
-        for ((_, rate), paid_until) in self.paid_until.lock().range_mut(charged(tenant, per_second))
-        {
-            let paid = *paid_until - Instant::default();
-            *paid_until =
-                Instant::after_boot(paid.saturating_sub(Duration::from_secs(1) / rate.get()));
-        }
-    }
-
     /// Counts one request, or says how long that must wait.
     fn pay(&self, tenant: Tenant, per_second: NonZeroU32, now: Instant) -> Result<(), Duration> {
         let after =

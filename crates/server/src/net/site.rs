@@ -12,7 +12,7 @@ use freshet_model::Error;
 use http::header::{CONNECTION, CONTENT_TYPE};
 use http::request::Parts as Head;
 use http::{HeaderValue, Method, Request, Response};
-use hyper::body::{Body, Incoming};
+use hyper::body::Incoming;
 use parking_lot::Mutex;
 
 use super::connection_state::Connection;
@@ -226,12 +226,7 @@ impl Site {
         let process = self.joined().await.ok_or_else(not_ready)?;
         let node = process.node.as_ref().ok_or_else(not_a_node)?;
         let authorized = node.authorize(head)?;
-        if let Err(error) = self
-            .admit(node, &authorized, (head, body.size_hint().exact()), connection, is_early)
-            .await
-        {
-            return Err(Box::pin(turn_away(node, &authorized, head, body, error.into())).await);
-        }
+        self.admit(node, &authorized, head, connection, is_early).await?;
         let mut memory = node.reserve_body(&authorized, head)?;
         let body = if authorized.changes_state() {
             body::read_change(body, &mut memory, self.host.now() - connection.ready_since()).await?
@@ -258,7 +253,7 @@ impl Site {
         &self,
         node: &Node,
         authorized: &Authorized,
-        (head, body_bytes): (&Head, Option<u64>),
+        head: &Head,
         connection: &Connection,
         is_early: bool,
     ) -> Result<(), Error> {
@@ -273,25 +268,8 @@ impl Site {
         connection
             .trust(&authorized.grant, count, &self.trusted)
             .inspect_err(|_| _ = self.over_limit.lock().insert(tenant, self.host.now()))?;
-        node.changes().count_request(authorized, head, body_bytes).await
+        node.changes().count_request(authorized, head).await
     }
-}
-
-/// Gives `refusal`, or defers the change if its body is small.
-async fn turn_away(
-    node: &Node,
-    authorized: &Authorized,
-    head: &Head,
-    body: &mut Incoming,
-    refusal: Reply,
-) -> Reply {
-    if node.changes().can_defer_refusal(authorized, head, body.size_hint().exact())
-        && let Ok(mut memory) = node.reserve_body(authorized, head)
-        && let Ok(body) = body::read(body, &mut memory).await
-    {
-        return node.changes().turn_away(authorized, head, body, refusal);
-    }
-    refusal
 }
 
 /// An indexer may have taken over a node's address, so the client is to try again.

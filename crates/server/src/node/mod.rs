@@ -24,7 +24,7 @@ use crate::admission::Admission;
 use crate::authorized::Authorized;
 use crate::background::BackgroundCopies;
 use crate::changes::Changes;
-use crate::deferral::Deferrals;
+use crate::deferral::{Deferrals, HeldBodies};
 use crate::endpoint::{Endpoint, Operation};
 use crate::handler::running::Running;
 use crate::handler::{Owner, compress};
@@ -100,9 +100,9 @@ impl Node {
             host.clone(),
             namespaces.context().bucket.clone(),
             cluster.clone(),
-            namespaces.memory().clone(),
         ));
         let router = Arc::new(Router::new(Owner {
+            held: HeldBodies::new(host.clone(), namespaces.memory().clone()),
             host,
             cluster,
             namespaces,
@@ -110,6 +110,7 @@ impl Node {
             limits,
             running: Running::default(),
             parts: Default::default(),
+            releases: Default::default(),
             new_pins: Default::default(),
         }));
         Ok(Self(Arc::new(Shared {
@@ -164,9 +165,9 @@ impl Node {
             Ok(authorized) => authorized,
             Err(refusal) => return refuse(refusal),
         };
-        match self.changes().count_request(&authorized, &head, Some(body.len() as u64)).await {
+        match self.changes().count_request(&authorized, &head).await {
             Ok(()) => self.serve(authorized, &head, body, (connected, sender)).await,
-            Err(error) => refuse(self.changes().turn_away(&authorized, &head, body, error.into())),
+            Err(error) => refuse(error.into()),
         }
     }
 
@@ -204,7 +205,7 @@ impl Node {
         let (host, deferrals) = (&self.owner().host, &self.0.deferrals);
         let deadline = host.now() + LINGER;
         while !deferrals.has_other_node()
-            && deferrals.held.is_any_awaited()
+            && self.owner().held.is_any_awaited()
             && host.now() < deadline
         {
             host.sleep(LAST_REQUESTS_POLL).await;
@@ -218,8 +219,7 @@ impl Node {
     pub(crate) async fn leave(&self) {
         let host = &self.owner().host;
         let deadline = host.now() + LAST_REQUESTS_TIMEOUT;
-        let is_awaited =
-            || self.0.deferrals.has_other_node() && self.0.deferrals.held.is_any_awaited();
+        let is_awaited = || self.0.deferrals.has_other_node() && self.owner().held.is_any_awaited();
         let is_needed = || self.0.in_flight.load(Relaxed) > 0 || is_awaited();
         while is_needed() && host.now() < deadline {
             host.sleep(LAST_REQUESTS_POLL).await;

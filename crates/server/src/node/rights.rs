@@ -34,9 +34,11 @@ impl Node {
             && authorized.changes_state()
             && authorized.token.is_none()
             && identity::idempotency_key(&head.headers).is_none()
+            && !(identity::asks_to_be_deferred(&head.headers)
+                && self.0.deferrals.are_all_upgraded())
         {
-            let rule = "this cluster requires an `Idempotency-Key` header with every change: \
-                        make a new random one for each, and repeat it with each resend";
+            let rule = "this cluster requires an `Idempotency-Key` header with every change, unless that comes from a \
+                        current SDK: make a new random one for each, and repeat it with each resend";
             return Err(Error::Invalid(rule.into()).into());
         }
         Ok(authorized)

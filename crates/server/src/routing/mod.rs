@@ -172,6 +172,12 @@ impl Router {
         self.routes.get(name)
     }
 
+    /// Where a change to `name` would be sent first.
+    pub(crate) fn likely_owner(&self, name: &Name) -> Option<Incarnation> {
+        let remembered = self.routes.get(name).map(|route| route.set.owner);
+        Some(self.find_owner(name, None, remembered, &self.owner.cluster.view())?.node)
+    }
+
     /// The node that we were `told` of, or else the `remembered` one, while that is a member. Otherwise
     /// the node that placement prefers. So a change of placement moves no traffic by itself.
     fn find_owner(

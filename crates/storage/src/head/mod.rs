@@ -201,6 +201,9 @@ pub struct Deletion {
     pub pulse: Option<PulseMark>,
     /// The end of the log.
     pub end: Position,
+    /// The namespace's age then, and the bucket's time of day. It needs `format-8`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dated: Option<(Age, i64)>,
 }
 
 /// A run of owners, none of which could load the namespace, and so none of which added to its log.

@@ -1,7 +1,8 @@
 //! Digests: what stays of changes for a day, once their receipts have gone.
 //!
 //! A call can be stuck for longer than a receipt lasts. So before receipts are dropped, 64 bits of each one's hash go
-//! into a digest, by which a resend is still recognised. A digest holds no answer, and so no id or value.
+//! into a digest, by which a resend is still recognised. Of a key's answer it keeps only
+//! [the status and the counts](super::brief_answer), and so no id or value.
 //!
 //! It is a hash table whose blocks have one size, so a look-up reads one block. Its key begins with the time when it
 //! ends, so it is collected with no regard to any head, and keeps no namespace open.
@@ -38,14 +39,13 @@ pub struct Trace {
 }
 
 impl Trace {
-    /// That of a receipt which was issued by the time of day `now`. `None` if it could stop no resend.
-    pub fn of(receipt: &Receipt, now: i64) -> Option<Self> {
-        let (RequestHash(hash), effect) = match receipt.kind {
-            Kind::Gap(_) => (GAP, Effect::UNKNOWN),
-            _ => receipt.change()?,
-        };
+    /// Those of a receipt which was issued by the time of day `now`.
+    pub fn of(receipt: &Receipt, now: i64) -> impl Iterator<Item = Self> {
+        let gap = matches!(receipt.kind, Kind::Gap(_)).then_some((GAP, Effect::UNKNOWN));
         let until_minute = ((now + KEPT_FOR.as_millis() as i64) / MINUTE_MS + 1) as u32;
-        Some(Self { hash: hash as u64, effect, until_minute })
+        let trace =
+            move |(RequestHash(hash), effect)| Self { hash: hash as u64, effect, until_minute };
+        gap.into_iter().chain(receipt.changes()).map(trace)
     }
 
     fn until(self) -> i64 {
@@ -200,7 +200,7 @@ mod tests {
     fn trace(hash: u128, effect: u32, now: i64) -> Trace {
         let (request, effect) = (RequestHash(hash), Some(Effect(effect)));
         let kind = Kind::Numbered { request, retry_count: 0, effect };
-        Trace::of(&Receipt { issued: Age::default(), kind }, now).unwrap()
+        Trace::of(&Receipt { issued: Age::default(), kind }, now).next().unwrap()
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! when that entry is indexed, so every owner knows it. It is forgotten one window after it was
 //! issued, going by the namespace's [age](crate::age), which no change of owner sets back to zero.
 
+pub mod brief_answer;
 pub mod bundles;
 pub mod digest;
 pub mod encrypted_answers;

@@ -5,6 +5,7 @@ use freshet_format::encoding;
 use freshet_model::{Error, Id, WriteOutcome};
 use serde::{Deserialize, Serialize};
 
+use super::brief_answer;
 use crate::age::Age;
 
 /// A refusal may quote its request, and its repeats get only this much of it.
@@ -13,6 +14,11 @@ const MAX_REFUSAL_BYTES: usize = 1024;
 /// A SHA-256, cut to 128 bits, of an idempotency key or of a whole request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestHash(pub u128);
+
+impl RequestHash {
+    /// Stands for the request of a deferred change. Its token expires before its receipt, so it needs no digest.
+    pub const DEFERRED: Self = Self(0);
+}
 
 /// Why some receipts cannot be had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -184,16 +190,25 @@ impl Receipt {
         matches!(self.kind, Kind::Numbered { .. })
     }
 
-    /// The hash that a resend would be found by, and what was done. `None` if it could stop no resend.
-    pub fn change(&self) -> Option<(RequestHash, Effect)> {
+    /// The hashes that a late resend would look for, with what it would find. None if it could stop no resend.
+    pub fn changes(&self) -> Vec<(RequestHash, Effect)> {
         match self.kind {
-            Kind::Keyed { key, .. } => Some((key, Effect::UNKNOWN)),
+            Kind::Keyed { key, ref answer } => match *answer {
+                KeptAnswer::Plain { request: RequestHash::DEFERRED, .. }
+                | KeptAnswer::Encrypted { request: RequestHash::DEFERRED, .. } => Vec::new(),
+                KeptAnswer::Plain { request, ref answer }
+                    if let Some(words) = brief_answer::words(key, request, answer) =>
+                {
+                    words
+                }
+                _ => vec![(key, Effect::UNKNOWN)],
+            },
             // It has overtaken a resend. A first attempt with no key is never looked up.
             Kind::Numbered { request, retry_count: 2.., effect: None } => {
-                Some((request, Effect::NOTHING))
+                vec![(request, Effect::NOTHING)]
             }
-            Kind::Numbered { request, effect, .. } => Some((request, effect?)),
-            Kind::Gap(_) => None,
+            Kind::Numbered { request, effect, .. } => Vec::from_iter(Some(request).zip(effect)),
+            Kind::Gap(_) => Vec::new(),
         }
     }
 
@@ -251,7 +266,7 @@ pub fn listed_id_bytes(outcome: &WriteOutcome) -> usize {
     ids_of(outcome).map(|id| size_of_val(id) + id.0.logical_bytes() as usize).sum()
 }
 
-fn ids_of(outcome: &WriteOutcome) -> impl Iterator<Item = &Id> {
+pub(super) fn ids_of(outcome: &WriteOutcome) -> impl Iterator<Item = &Id> {
     let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
     kinds.into_iter().flatten().flat_map(|affected| &affected.ids)
 }

@@ -24,18 +24,15 @@ use super::resolve::{Resolution, Resolved};
 use super::sequencer::{Candidate, Sequencer};
 use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
-use crate::owner::digests::Earlier;
 use crate::owner::saved_receipts::{Salvage, load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
 use crate::put_budget::{Hold, Pace};
 use crate::receipts::descriptions;
-use crate::receipts::duplicates::{
-    Answer, Verdict, check_writes, filed_as, judge, judge_by_digest,
-};
+use crate::receipts::duplicates::{Answer, Earlier, Verdict};
 use crate::receipts::identity::Identity;
+use crate::receipts::ledger::{Issued, Place};
 use crate::receipts::presence::Presence;
 use crate::receipts::table::{self as receipt_table, SPANS_PER_WINDOW};
-use crate::receipts::unserved;
 
 /// A batch that reads rows may be costly. Those that have waited this long behind one another are
 /// refused, so that the queue drains however slow they are.
@@ -105,7 +102,7 @@ pub(super) async fn run(
         let place = commits.reserve().await.map_err(|_| no_longer_owner())?;
         let mut turn = group_commit.lock().await;
         let (started, mut replies, mut bytes) = (host.now(), Replies::new(), 0);
-        turn.sequencer.receipts.expire(tenure.age());
+        turn.sequencer.ledger.table.expire(tenure.age());
         for (submission, mut reply) in std::iter::from_fn(|| queue.pop()).take(MAX_WAITING_BATCHES)
         {
             if reply.is_closed() {
@@ -177,7 +174,7 @@ async fn wait_for_work(
             return has_any.then_some(()).ok_or_else(no_longer_owner);
         }
         if let Ok(mut turn) = group_commit.try_lock() {
-            turn.sequencer.receipts.expire(tenure.age());
+            turn.sequencer.ledger.table.expire(tenure.age());
             turn.charge_receipts();
         }
     }
@@ -193,7 +190,7 @@ impl GroupCommit {
 
     /// Brings the charge for the receipts up to date. None may be forgotten, so it cannot be refused.
     pub fn charge_receipts(&mut self) {
-        let (bytes, charged) = (self.sequencer.receipts.bytes(), self.receipt_memory.bytes());
+        let (bytes, charged) = (self.sequencer.ledger.table.bytes(), self.receipt_memory.bytes());
         if bytes > charged {
             self.receipt_memory.force(bytes - charged);
         } else if bytes < charged {
@@ -222,66 +219,47 @@ impl GroupCommit {
         earlier: &Earlier,
     ) -> Result<Verdict, Error> {
         if !self.has_inherited_receipts {
-            self.sequencer.receipts = Box::pin(load_receipts(&self.tenure, lost)).await?;
+            self.sequencer.ledger.table = Box::pin(load_receipts(&self.tenure, lost)).await?;
             self.has_inherited_receipts = lost.is_empty();
             self.receipt_memory.shrink(u64::MAX);
             self.receipt_memory.transfer(Share::current().tenant);
-            self.receipt_memory.inherit(self.sequencer.receipts.bytes());
+            self.receipt_memory.inherit(self.sequencer.ledger.table.bytes());
         }
-        receipts.iter().for_each(|receipt| self.sequencer.receipts.remember(receipt.clone()));
-        let verdict = judge(&self.sequencer.receipts, identity, self.tenure.age())?;
+        receipts.iter().for_each(|receipt| self.sequencer.ledger.table.remember(receipt.clone()));
+        let verdict = self.sequencer.ledger.judge(identity, earlier, self.tenure.age())?;
         if !matches!(verdict, Verdict::Repeat(_)) {
             self.check_receipt_memory()?;
-        }
-        if verdict == Verdict::Apply
-            && let Some(earlier) = earlier.clone()?
-        {
-            return Ok(judge_by_digest(
-                &self.sequencer.receipts,
-                identity,
-                earlier,
-                self.tenure.age(),
-            ));
         }
         Ok(verdict)
     }
 
-    /// Refuses an attempt that may have been given up for another, which left no receipt that we have, or had
-    /// neither a key nor a count.
+    /// Refuses an attempt that may have been given up for another, if no key can tell: that one had none, or its
+    /// receipt is missing.
     pub fn check_presence(
         &self,
         presence: Option<Presence>,
         identity: Identity,
-        verdict: &Verdict,
     ) -> Result<(), Error> {
         let Some(presence) = presence else { return Ok(()) };
         let (receipts, clock, now) =
-            (&self.sequencer.receipts, self.tenure.clock, self.tenure.age());
+            (&self.sequencer.ledger.table, self.tenure.clock, self.tenure.age());
         if let Some(end) = receipts.end_of_gap().filter(|_| receipts.has_gap(now)) {
-            presence.check_began_after(end, clock, self.tenure.context.host.now())?;
+            presence.check_call_is_newer(
+                self.tenure.least_time_since(end),
+                self.tenure.context.host.now(),
+            )?;
+            presence.check_after(clock.time_of(end))?;
         }
-        let (Identity::Anonymous { request, .. } | Identity::Numbered { request, .. }) = identity
-        else {
+        let (Identity::Plain { request } | Identity::Numbered { request, .. }) = identity else {
             return Ok(());
         };
         let answers = receipts.dated(request, now).map(|(_, (issued, _))| issued);
-        let Some(answered) = answers.max() else { return Ok(()) };
-        if let Identity::Numbered { can_defer, .. } = identity {
-            return if can_defer { Err(Error::Overtaken) } else { Ok(()) };
-        }
-        // A hold that refused it may have been lifted, or a deletion that found nothing have been meant for its rows.
-        let matters = *verdict == Verdict::Repeated
-            || receipts.last_issued() > answered && !receipts.last_changes.is_repeatable(request);
-        if presence.is_proxied && matters {
-            // No probe would show that it is late.
-            return Err(Error::Repeated);
-        }
-        presence.check_after(clock.time_of(answered))
+        answers.max().map_or(Ok(()), |answered| presence.check_after(clock.time_of(answered)))
     }
 
     /// Whether by the receipts at hand an SDK's `request` has been applied, or could have been.
     pub fn may_have_applied(&self, request: RequestHash) -> bool {
-        let (receipts, now) = (&self.sequencer.receipts, self.tenure.age());
+        let (receipts, now) = (&self.sequencer.ledger.table, self.tenure.age());
         receipts.has_gap(now) || receipts.numbered(request, now).any(|(_, effect)| effect.is_some())
     }
 
@@ -294,37 +272,28 @@ impl GroupCommit {
         };
         let unchanged = match &submission.content {
             Content::Unchanged(answer, _) => answer.clone(),
-            Content::Unserved => {
-                let receipt =
-                    unserved::issue(submission.identity, submission.presence, self.tenure.age());
-                receipt.into_iter().for_each(|it| self.sequencer.add_unlogged(it));
+            Content::KeyRefused => {
+                let issued = Issued::for_refused_key(submission.identity, self.tenure.age());
+                self.sequencer.ledger.record(issued, Place::Head);
                 return Some(Ok(WriteOutcome::default()));
             }
-            Content::Start => {
-                let started = verdict.check_applies().and_then(|()| {
-                    self.check_presence(submission.presence, submission.identity, &verdict)
-                });
-                return Some(started.map(|()| {
-                    self.sequencer.record_start(submission.identity, self.tenure.age())
-                }));
-            }
-            Content::Write(write) => {
-                match self.prepare((write, submission.identity), &verdict, reply).await {
-                    Ok(Prepared::Later) => return None,
-                    Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
-                    Ok(Prepared::Change(schema, resolved)) => {
-                        let candidate =
-                            Candidate { schema, resolved, identity: submission.identity };
-                        let checked =
-                            self.check_presence(submission.presence, submission.identity, &verdict);
-                        match checked.and_then(|()| self.admit(candidate, submission, reply)) {
-                            Ok(outcome) => return Some(Ok(outcome)),
-                            refusal => refusal,
-                        }
+            Content::Start => return Some(self.record_start(submission, &verdict)),
+            Content::Write(write) => match self.prepare(write, &verdict, reply).await {
+                Ok(Prepared::Later) => return None,
+                Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
+                Ok(Prepared::Change(schema, resolved)) => {
+                    if resolved.writes.is_empty() && self.sequencer.has_schema(Some(&schema)) {
+                        submission.ticket.note_unchanged();
                     }
-                    Err(error) => Err(error),
+                    let candidate = Candidate { schema, resolved, identity: submission.identity };
+                    let checked = self.check_presence(submission.presence, submission.identity);
+                    match checked.and_then(|()| self.admit(candidate, submission, reply)) {
+                        Ok(outcome) => return Some(Ok(outcome)),
+                        refusal => refusal,
+                    }
                 }
-            }
+                Err(error) => Err(error),
+            },
         };
         submission.ticket.note_unchanged();
         let has_own_key = submission.identity.has_own_key();
@@ -337,13 +306,14 @@ impl GroupCommit {
         };
         let (tenure, now) = (&self.tenure, self.tenure.context.host.now());
         let time = (now, tenure.clock.age_at(now));
-        let attempt = (submission.identity, tenure.clock.age_at(submission.arrived));
-        let identity = filed_as(&mut self.sequencer.receipts, attempt, &verdict, &answer);
+        let identity = submission.identity;
         // A hold can be lifted and deleted while its customer's key is revoked, and so without its log.
         if matches!(submission.content, Content::Unchanged(_, Target::Head))
             && self.sequencer.schema().as_ref().is_some_and(|it| it.encryption.is_some())
         {
-            return Some(self.sequencer.record_outside_log(identity, answer, time.1));
+            let issued = Issued::new(identity, answer.as_ref(), false, time.1);
+            self.sequencer.ledger.record(issued, Place::Head);
+            return Some(answer);
         }
         let backlog = &mut tenure.backlog.lock();
         // A refusal may quote a value, and a namespace that does not exist has no key to store it under.
@@ -357,10 +327,20 @@ impl GroupCommit {
         Some(self.sequencer.record(identity, answer, backlog, time))
     }
 
+    /// Records the start of a copy in the background, which counts as a change.
+    fn record_start(&mut self, submission: &Submission, verdict: &Verdict) -> Answer {
+        verdict.check_applies()?;
+        self.check_presence(submission.presence, submission.identity)?;
+        let outcome = WriteOutcome::default();
+        let issued = Issued::new(submission.identity, Ok(&outcome), true, self.tenure.age());
+        self.sequencer.ledger.record(issued, Place::Log);
+        Ok(outcome)
+    }
+
     /// Works out what a write would do if it came next.
     async fn prepare(
         &mut self,
-        (write, identity): (&Write, Identity),
+        write: &Write,
         verdict: &Verdict,
         reply: &mut Reply,
     ) -> Result<Prepared, Error> {
@@ -378,11 +358,8 @@ impl GroupCommit {
         let Some(batch) = batch else { return Ok(Prepared::Unchanged(request.empty_outcome())) };
         let is_ambiguous = *verdict != Verdict::Apply;
         let keeps_schema = sequencer.has_schema(Some(&batch.schema));
-        if !keeps_schema && request.drops_an_attribute() {
-            // That changes every row.
+        if !keeps_schema {
             verdict.check_applies()?;
-        } else if !keeps_schema {
-            check_writes(&sequencer.receipts, identity, verdict, std::iter::empty())?;
         }
         let (committed, applied) =
             tenure.replica.read(|state| (state.documents.snapshot().cloned(), state.end))?;
@@ -402,7 +379,7 @@ impl GroupCommit {
                 Ok(Prepared::Unchanged(resolved.outcome.repeated()))
             }
             Some(resolved) => {
-                check_writes(&sequencer.receipts, identity, verdict, resolved.writes.keys())?;
+                verdict.check_applies()?;
                 Ok(Prepared::Change(schema, resolved))
             }
         }

@@ -14,9 +14,8 @@ use freshet_model::{Batch, Schema};
 use tokio::sync::{mpsc, oneshot};
 
 use super::lookups::{Fetched, Place};
-use crate::owner::digests::Earlier;
 use crate::put_budget::Hold;
-use crate::receipts::duplicates::Answer;
+use crate::receipts::duplicates::{Answer, Earlier};
 use crate::receipts::identity::Identity;
 use crate::receipts::presence::Presence;
 
@@ -42,7 +41,7 @@ impl Submission {
     pub fn held_bytes(&self) -> u64 {
         match &self.content {
             Content::Write(write) => write.held_bytes,
-            Content::Unchanged(..) | Content::Start | Content::Unserved => 0,
+            Content::Unchanged(..) | Content::Start | Content::KeyRefused => 0,
         }
     }
 }
@@ -85,8 +84,8 @@ pub(super) enum Content {
     Write(Write),
     /// The attempt starts a copy in the background. It counts as a change, though only its receipt is saved.
     Start,
-    /// The attempt gets a 424, and only [its receipt](crate::receipts::unserved) is saved.
-    Unserved,
+    /// The attempt gets a 424, and only its receipt is saved.
+    KeyRefused,
     /// The attempt changes nothing, and gets this answer unless the receipts say otherwise.
     Unchanged(Answer, Target),
 }
@@ -97,7 +96,7 @@ impl Content {
         match self {
             Self::Write(write) => write.request.names_a_key(),
             Self::Unchanged(_, target) => *target == Target::Log { names_a_key: true },
-            Self::Start | Self::Unserved => false,
+            Self::Start | Self::KeyRefused => false,
         }
     }
 }
@@ -144,7 +143,7 @@ impl Ticket {
         !self.0.is_taken.swap(true, Ordering::SeqCst)
     }
 
-    /// The sequencer will not take it, so at most a receipt is left to be saved.
+    /// It changes nothing, so at most a receipt is left to be saved.
     pub fn note_unchanged(&self) {
         self.0.changes_nothing.store(true, Ordering::SeqCst);
     }

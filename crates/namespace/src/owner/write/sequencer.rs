@@ -8,20 +8,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshet_host::Instant;
-use freshet_model::{Changes, Error, Schema, WriteOutcome};
+use freshet_model::{Changes, Error, Schema};
 use freshet_search::Snapshot;
 use freshet_storage::age::Age;
 use freshet_storage::log::Entry;
 use freshet_storage::position::{Position, Slot};
 use freshet_storage::receipts::Receipt;
-use freshet_storage::receipts::encrypted_answers::encrypt;
 
 use super::resolve::{Resolved, Sequenced, Writes};
 use crate::owner::backlog::Backlog;
-use crate::receipts::descriptions;
-use crate::receipts::duplicates::{Answer, issue, issue_for_first_attempt};
-use crate::receipts::identity::{Identity, Reach};
-use crate::receipts::table::ReceiptTable;
+use crate::receipts::duplicates::Answer;
+use crate::receipts::identity::Identity;
+use crate::receipts::ledger::{Issued, Ledger, Place};
 use crate::state::{Documents, State, backlog_bytes, schema_backlog_bytes};
 
 /// An entry takes no more batches past this size, so that one PUT stays near one round trip.
@@ -36,11 +34,7 @@ pub(super) struct Sequencer {
     /// The entries that may not be in the replica yet, oldest first.
     pending: VecDeque<(Position, Arc<Writes>)>,
     group: Group,
-    /// The open group's receipts that are not to go in its entry.
-    unlogged_receipts: Vec<Receipt>,
-    pub receipts: ReceiptTable,
-    /// Whether a receipt could outlast the time in which the ids that it holds must be purged.
-    pub encrypts_answers: bool,
+    pub ledger: Ledger,
     /// The commit stamp of the last change of the rows or the schema, be that a deletion.
     pub updated_at: i64,
     /// No further change may get this commit stamp, or an earlier one.
@@ -52,7 +46,6 @@ pub(super) struct Sequencer {
 struct Group {
     writes: Arc<Writes>,
     schema_changed: bool,
-    receipts: Vec<Receipt>,
     reserved_bytes: u64,
     /// The part of that which is for null vectors.
     null_bytes: u64,
@@ -81,17 +74,15 @@ pub(super) struct Draft {
 }
 
 impl Sequencer {
-    /// Goes on from `state`. The receipts of its tail must be added to `receipts` before any is judged.
-    pub fn new(state: &State, receipts: ReceiptTable) -> Self {
+    /// Goes on from `state`. The receipts of its tail must be added to the `ledger` before any is judged.
+    pub fn new(state: &State, ledger: Ledger) -> Self {
         let (pending, group) = Default::default();
         let mut sequencer = Self {
             next: state.end,
             schema: None,
             pending,
             group,
-            unlogged_receipts: Vec::new(),
-            receipts,
-            encrypts_answers: false,
+            ledger,
             updated_at: 0,
             closed_stamp: 0,
         };
@@ -128,11 +119,10 @@ impl Sequencer {
         let schema_changed = !self.has_schema(Some(&schema));
         let null_bytes = self.null_bytes(&schema, &writes);
         let bytes = writes.iter().map(|(id, document)| backlog_bytes(id, document.as_ref()));
-        let description = descriptions::issue(identity, &outcome, age);
-        let bytes = bytes.chain(description.as_ref().map(Receipt::backlog_bytes));
-        let schema_bytes = if schema_changed { schema_backlog_bytes(&schema) } else { 0 };
-        let bytes = bytes.sum::<u64>() + null_bytes + schema_bytes;
         let is_change = !writes.is_empty() || schema_changed;
+        let issued = Issued::new(identity, Ok(&outcome), is_change, age);
+        let schema_bytes = if schema_changed { schema_backlog_bytes(&schema) } else { 0 };
+        let bytes = bytes.sum::<u64>() + null_bytes + schema_bytes + issued.backlog_bytes();
         if is_change || identity.may_be_resend() {
             backlog.reserve(bytes, now)?;
         }
@@ -141,17 +131,9 @@ impl Sequencer {
         self.group.reserved_bytes += bytes;
         self.group.null_bytes += null_bytes;
         self.group.schema_changed |= schema_changed;
-        let (last_changes, repeatable) =
-            (&mut self.receipts.last_changes, identity.repeatable(false));
-        if schema_changed {
-            last_changes.note(Reach::Contents, repeatable, age);
-        } else if is_change {
-            last_changes.note_rows(writes.keys(), repeatable, age);
-        }
         Arc::make_mut(&mut self.group.writes).extend(writes);
         self.schema = Some(schema);
-        self.add_answer(identity, issue(identity, Ok(&outcome), is_change, age));
-        self.add_receipt(identity, description);
+        self.ledger.record(issued, Place::Log);
         Ok(outcome)
     }
 
@@ -163,68 +145,24 @@ impl Sequencer {
         backlog: &mut Backlog,
         (now, age): (Instant, Age),
     ) -> Answer {
-        let receipt = issue(identity, answer.as_ref(), false, age);
-        let description =
-            answer.as_ref().ok().and_then(|it| descriptions::issue(identity, it, age));
-        let bytes = description.as_ref().map_or(0, Receipt::backlog_bytes);
+        let issued = Issued::new(identity, answer.as_ref(), false, age);
+        let bytes = issued.backlog_bytes();
         // Even if the namespace has been deleted, a later batch of this group may create it again.
-        if receipt.is_some() && (self.schema.is_some() || bytes > 0) {
+        if !issued.is_empty() && (self.schema.is_some() || bytes > 0) {
             backlog.reserve(bytes, now)?;
             self.group.reserved_bytes += bytes;
         }
-        self.add_answer(identity, receipt);
-        self.add_receipt(identity, description);
+        self.ledger.record(issued, Place::Log);
         answer
-    }
-
-    /// Adds the receipt of a request that starts a copy in the background.
-    pub fn record_start(&mut self, identity: Identity, age: Age) -> WriteOutcome {
-        self.receipts.last_changes.note(Reach::Contents, None, age);
-        let outcome = WriteOutcome::default();
-        self.add_receipt(identity, issue(identity, Ok(&outcome), true, age));
-        outcome
-    }
-
-    /// The same, but the receipt is kept out of the log.
-    pub fn record_outside_log(&mut self, identity: Identity, answer: Answer, age: Age) -> Answer {
-        let logged = self.group.receipts.len();
-        self.add_answer(identity, issue(identity, answer.as_ref(), false, age));
-        if let Ok(outcome) = &answer {
-            self.add_receipt(identity, descriptions::issue(identity, outcome, age));
-        }
-        self.unlogged_receipts.extend(self.group.receipts.drain(logged..));
-        answer
-    }
-
-    /// Adds a receipt that is kept out of the log.
-    pub fn add_unlogged(&mut self, receipt: Receipt) {
-        self.receipts.remember(receipt.clone());
-        self.unlogged_receipts.push(receipt);
-    }
-
-    /// Even a call that changed nothing has ended, so no copy of its first attempt may be applied.
-    fn add_answer(&mut self, identity: Identity, receipt: Option<Receipt>) {
-        let first = receipt.as_ref().and_then(|it| issue_for_first_attempt(identity, it.issued));
-        self.add_receipt(identity, first);
-        self.add_receipt(identity, receipt);
-    }
-
-    fn add_receipt(&mut self, identity: Identity, receipt: Option<Receipt>) {
-        if let Some(receipt) = receipt {
-            let is_key_random = matches!(identity, Identity::Keyed { is_key_random: true, .. });
-            let encrypts = is_key_random || self.encrypts_answers;
-            let receipt = if encrypts { encrypt(receipt, is_key_random) } else { receipt };
-            self.receipts.remember(receipt.clone());
-            self.group.receipts.push(receipt);
-        }
     }
 
     /// The open group's receipts that are kept out of the log. If there is no namespace, that is all of them.
     pub fn take_unlogged_receipts(&mut self) -> Vec<Receipt> {
+        let mut receipts = self.ledger.take(Place::Head);
         if self.schema.is_none() {
-            self.unlogged_receipts.append(&mut self.group.receipts);
+            receipts.extend(self.ledger.take(Place::Log));
         }
-        std::mem::take(&mut self.unlogged_receipts)
+        receipts
     }
 
     /// What stand-ins will take for a batch's `writes`, and if it adds a vector, for the group's others.
@@ -248,8 +186,9 @@ impl Sequencer {
         backlog: &mut Backlog,
         (now, wall_time): (Instant, i64),
     ) -> Option<Draft> {
-        let Group { writes, schema_changed, receipts, reserved_bytes, null_bytes } =
+        let Group { writes, schema_changed, reserved_bytes, null_bytes } =
             std::mem::take(&mut self.group);
+        let receipts = self.ledger.take(Place::Log);
         if !writes.is_empty() || schema_changed {
             self.stamp(wall_time);
         } else if receipts.is_empty() {
@@ -331,7 +270,7 @@ mod tests {
     use freshet_storage::receipts::RequestHash;
 
     use super::*;
-    use crate::receipts::duplicates::{Verdict, judge};
+    use crate::receipts::duplicates::Verdict;
     use crate::receipts::identity::KeyOrigin;
     use freshet_storage::head::Head;
 
@@ -339,12 +278,8 @@ mod tests {
 
     const START: Position = Position { epoch: Epoch(1), slot: Slot(0) };
 
-    const FIRST_ATTEMPT: Identity = Identity::Numbered {
-        request: RequestHash(1),
-        retry_count: 0,
-        may_be_copied: false,
-        can_defer: false,
-    };
+    const FIRST_ATTEMPT: Identity =
+        Identity::Numbered { request: RequestHash(1), retry_count: 0, may_be_copied: false };
 
     /// A new namespace, whose backlog has room for three deletes.
     struct Fixture {
@@ -366,7 +301,7 @@ mod tests {
             let backlog_limit_bytes = 3 * backlog_bytes(&id(0), None);
             let settings = Settings { backlog_limit_bytes, ..Settings::default() };
             Self {
-                sequencer: Sequencer::new(&state, ReceiptTable::new(settings.idempotency_window)),
+                sequencer: Sequencer::new(&state, Ledger::new(settings.idempotency_window)),
                 backlog: Backlog::new(
                     &settings,
                     &Governor::new(0, 1 << 20),
@@ -426,11 +361,10 @@ mod tests {
             key: RequestHash(7),
             is_key_random: false,
             request: RequestHash(8),
-            retry_count: None,
             origin: KeyOrigin::Client,
         };
         fixture.offer(&[], keyed, || Ok(())).unwrap();
-        let verdict = judge(&fixture.sequencer.receipts, keyed, Age::default());
+        let verdict = fixture.sequencer.ledger.judge(keyed, &Ok(None), Age::default());
         assert_eq!(verdict, Ok(Verdict::Repeat(Ok(WriteOutcome::default()))));
         let entry = fixture.close().unwrap();
         assert_eq!((entry.position, entry.receipts.len()), (START.next(), 1));
@@ -442,7 +376,6 @@ mod tests {
             key: RequestHash(7),
             is_key_random: false,
             request: RequestHash(8),
-            retry_count: None,
             origin: KeyOrigin::Client,
         };
         for is_created_again in [false, true] {
@@ -490,12 +423,11 @@ mod tests {
             key: RequestHash(7),
             is_key_random: false,
             request: RequestHash(8),
-            retry_count: None,
             origin: KeyOrigin::Client,
         };
         assert!(fixture.offer(&[1, 2, 3], keyed, || Err(unavailable("withdrawn"))).is_err());
         assert!(fixture.close().is_none() && fixture.sequencer.schema().is_none());
-        let verdict = judge(&fixture.sequencer.receipts, keyed, Age::default());
+        let verdict = fixture.sequencer.ledger.judge(keyed, &Ok(None), Age::default());
         assert_eq!(verdict, Ok(Verdict::Apply));
         fixture.delete(&[1, 2, 3]);
     }

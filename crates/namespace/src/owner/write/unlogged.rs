@@ -17,6 +17,7 @@ use freshet_format::ObjectId;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::features::FORMAT_7;
+use freshet_storage::features::FORMAT_8;
 use freshet_storage::head::Head;
 use freshet_storage::head::{Deletion, ReceiptsInfo};
 use freshet_storage::receipts::Receipt;
@@ -43,8 +44,9 @@ use crate::owner::saved_receipts::{
 use crate::owner::tenure::Tenure;
 use crate::owner::{overdue, purge};
 use crate::receipts::descriptions;
-use crate::receipts::duplicates::{Verdict, issue, issue_for_first_attempt};
-use crate::receipts::identity::{Identity, Reach};
+use crate::receipts::duplicates::Verdict;
+use crate::receipts::identity::Identity;
+use crate::receipts::ledger::Issued;
 use crate::replica::Update;
 use crate::state::{Documents, State};
 
@@ -177,7 +179,7 @@ impl Writer {
         let describe = async { Ok(describe.await.as_ref().map(descriptions::encode)) };
         let mut salvage = Salvage::default();
         if update.read_only == Some(false) {
-            let (lost, unloaded) = self.survey_receipts(call, identity.may_be_first()).await?;
+            let (lost, unloaded) = self.survey_receipts(call, !identity.may_be_old()).await?;
             salvage = Salvage::new(&lost, &unloaded);
         }
         self.change(call, identity, &salvage, allowed, describe, || Change::Metadata(update)).await
@@ -222,7 +224,7 @@ impl Writer {
         let verdict = paused.group_commit.judge_with(salvage, identity, &earlier).await;
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
-                paused.group_commit.check_presence(call.presence, identity, &Verdict::Apply)?;
+                paused.group_commit.check_presence(call.presence, identity)?;
                 let description = describe.await?;
                 return self
                     .apply(call, identity, salvage.lost.clone(), paused, description, change)
@@ -259,13 +261,8 @@ impl Writer {
                 WriteOutcome { description, ..WriteOutcome::default() }
             }
         };
-        let now = tenure.age();
-        let issued = [
-            issue(identity, Ok(&outcome), true, now),
-            descriptions::issue(identity, &outcome, now),
-            issue_for_first_attempt(identity, now),
-        ];
-        let issued = issued.into_iter().flatten().collect();
+        let issued = Issued::new(identity, Ok(&outcome), true, tenure.age());
+        let issued = issued.into_receipts().collect();
         // In its own task, so that a client hanging up cannot leave the head and the replica apart.
         let (done, finished) = oneshot::channel();
         context.host.detach(async move {
@@ -302,7 +299,6 @@ async fn swap(
     let GroupCommit { tenure, collector, sequencer, .. } = &mut *paused.group_commit;
     let is_deletion =
         matches!(&change, Change::Replace(it) if matches!(it.documents, Documents::Absent));
-    let repeatable = identity.repeatable(matches!(change, Change::Purging(PurgeChange::Now)));
     let mut saved = tenure.head.lock().await;
     // Deleting what is absent only drops lost receipts. The deletion that can be undone stays the latest.
     let is_repeat = is_deletion && matches!(tenure.replica.documents()?, Documents::Absent);
@@ -311,7 +307,9 @@ async fn swap(
         overdue::check_deletion(tenure, &head)?;
         let cluster = tenure.context.cluster.view().roster.cluster_id();
         let pulse = Some(tenure.context.cluster.pulse_mark());
-        head.deletion = Some(Deletion { cluster, pulse, end: paused.end });
+        let is_on = tenure.context.cluster.view().roster.is_on(FORMAT_8);
+        let dated = is_on.then(|| (tenure.age(), tenure.context.bucket.time_of_day()));
+        head.deletion = Some(Deletion { cluster, pulse, end: paused.end, dated });
         head.receipts.retain(|info| !lost.contains(&info.object));
     }
     let mut receipts = Vec::new();
@@ -389,10 +387,8 @@ async fn swap(
         sequencer.restart(documents);
         overdue::note_filled(tenure, &saved.head);
     }
-    let reach = if replacement.is_some() { Reach::Everything } else { Reach::Settings };
-    sequencer.receipts.last_changes.note(reach, repeatable, tenure.age());
     for receipt in issued {
-        sequencer.receipts.remember(receipt);
+        sequencer.ledger.table.remember(receipt);
     }
     if is_deletion && !is_repeat {
         // Under the same lock, or the point could be expired first.

@@ -35,8 +35,7 @@ use crate::owner::overdue;
 use crate::owner::tenure::Tenure;
 use crate::receipts::duplicates::{Answer, Verdict};
 use crate::receipts::identity::Identity;
-use crate::receipts::table::ReceiptTable;
-use crate::receipts::unserved;
+use crate::receipts::ledger::{Issued, Ledger};
 use crate::state::{State, backlog_bytes};
 
 /// A write whose rows keep moving to new segments must still get its turn.
@@ -74,11 +73,11 @@ impl Writer {
         state: &State,
         head: &Head,
     ) -> Self {
-        let receipts = ReceiptTable::new(tenure.context.settings.idempotency_window);
-        let mut sequencer = Sequencer::new(state, receipts);
+        let mut ledger = Ledger::new(tenure.context.settings.idempotency_window);
+        ledger.encrypts_answers = tenure.context.settings.purge_within < RECEIPTS_GO_WITHIN;
+        let mut sequencer = Sequencer::new(state, ledger);
         sequencer.updated_at = sequencer.updated_at.max(head.stamp());
         sequencer.closed_stamp = head.closed_stamp.unwrap_or(0);
-        sequencer.encrypts_answers = tenure.context.settings.purge_within < RECEIPTS_GO_WITHIN;
         let group_commit = GroupCommit::new(tenure.clone(), collector.clone(), sequencer);
         let group_commit = Arc::new(AsyncMutex::new(group_commit));
         let (queue, submissions) = mpsc::channel(MAX_WAITING_BATCHES);
@@ -148,7 +147,7 @@ impl Writer {
         Box::pin(self.answer_unchanged_at(target, call, identity, answer)).await
     }
 
-    /// After a 429, an SDK's resend of a write that repeats another byte for byte could not be told from a
+    /// After a 429, an older SDK's resend of a write that repeats another byte for byte could not be told from a
     /// duplicate of that one. So such a write waits here for `room`, while that leaves it time to be committed.
     async fn sequence_with_room(
         &self,
@@ -265,6 +264,12 @@ impl Writer {
         Ok(answer?)
     }
 
+    /// See [`Owner::recall_answer`](crate::Owner::recall_answer).
+    pub async fn recall_answer(&self, call: &Call, identity: Identity) -> Answer {
+        let unknown = Content::Unchanged(Err(Error::Ambiguous), Target::Log { names_a_key: false });
+        self.submit(call, identity, unknown).await?.ok_or_else(no_longer_owner)
+    }
+
     /// See [`Owner::note_start`](crate::Owner::note_start).
     pub async fn note_start(&self, call: &Call, identity: Identity) -> Result<(), Error> {
         self.submit(call, identity, Content::Start).await?.map(drop).ok_or_else(no_longer_owner)
@@ -272,8 +277,8 @@ impl Writer {
 
     /// See [`Owner::note_unserved`](crate::Owner::note_unserved).
     pub async fn note_unserved(&self, call: &Call, identity: Identity) -> Result<(), Error> {
-        if unserved::issue(identity, call.presence, self.tenure.age()).is_some() {
-            let noted = self.submit(call, identity, Content::Unserved).await;
+        if !Issued::for_refused_key(identity, self.tenure.age()).is_empty() {
+            let noted = self.submit(call, identity, Content::KeyRefused).await;
             // Nothing but a receipt can be in doubt.
             noted
                 .map_err(|it| if it == unsettled() { no_turn() } else { it })?
@@ -358,7 +363,7 @@ impl Writer {
         self.enqueue(submission, reply)?;
         let context = &self.tenure.context;
         let reply = async {
-            if matches!(identity, Identity::Anonymous { .. }) {
+            if matches!(identity, Identity::Plain { .. }) {
                 match context.cluster.unless_outage(&mut replied).await {
                     Ok(reply) => return reply,
                     // Its receipt alone is not worth waiting out an outage for.

@@ -279,7 +279,7 @@ impl Stage {
 }
 
 fn client(url: &str, key: &str) -> Client {
-    Client::new(url).confirming_repeats().with_header("authorization", &format!("Bearer {key}"))
+    Client::new(url).with_header("authorization", &format!("Bearer {key}"))
 }
 
 /// Gives the node the last cores, since other programs tend to be given the first. Returns the rest.

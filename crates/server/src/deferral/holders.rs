@@ -1,0 +1,238 @@
+//! Keeps a deferred change's body on two nodes, so that the loss of either fails no call.
+//!
+//! One is the node that received it. The other is the namespace's owner, which checks its backlog as it takes the
+//! body. The fetch then travels without the body, so that crosses the network no more often than if it had not been
+//! deferred. If the owner received it, the other is the node that placement would choose next.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_cluster::{Incarnation, Role, Service, Standing, Wire};
+use freshet_governor::Tenant;
+use freshet_host::Instant;
+use freshet_model::{Error, Name};
+use freshet_storage::errors::unavailable;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::MAX_CARRIED_BYTES;
+use super::held::{Charged, HOLD_TIME};
+use crate::endpoint::Operation;
+use crate::forward::{Message, Outcome, Request};
+use crate::handler::Owner;
+use crate::limits::SMALL_BODY_BYTES;
+use crate::reply::Reply;
+
+/// A peer that takes longer to accept a body, beyond its sending, is passed over.
+const PEER_PATIENCE: Duration = Duration::from_secs(1);
+const MIN_BYTES_PER_SECOND: u32 = 8 << 20;
+/// If this many fail, more has been lost than a second copy is for.
+const MAX_PEERS_ASKED: usize = 3;
+/// How long a body waits for its place on the node that received it.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(100);
+/// A number takes about this many times as much in JSON as in the backlog.
+const JSON_PER_BACKLOG_BYTE: u64 = 2;
+/// Small bodies are released together, since a message for each would cost as much as forwarding its write.
+const RELEASE_DELAY: Duration = Duration::from_millis(50);
+
+/// The answered bodies that their other holders are about to be told of.
+#[derive(Default)]
+pub(crate) struct Releases(Arc<Mutex<BTreeMap<Incarnation, Vec<BodyId>>>>);
+
+pub(crate) type BodyId = (Tenant, u64);
+
+/// Where a body is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Holders {
+    /// The one that received it.
+    pub(super) node: Incarnation,
+    pub(crate) id: u64,
+    /// `None` if there was no other node to take it.
+    pub(super) spare: Option<Incarnation>,
+}
+
+/// Asks a node whether a change would find room, and to hold its body.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    name: Name,
+    tenant: Tenant,
+    id: u64,
+    /// `None` unless it is a write.
+    backlog_bytes: Option<u64>,
+    /// Empty if its token carries it.
+    #[serde(skip)]
+    pub(crate) body: Bytes,
+}
+
+impl Offer {
+    fn of(request: &Request) -> Self {
+        let Request { name, tenant, id, operation, body, .. } = request;
+        let bytes = body.len() as u64 / JSON_PER_BACKLOG_BYTE;
+        Self {
+            name: name.clone(),
+            tenant: *tenant,
+            id: *id,
+            backlog_bytes: (*operation == Operation::Write).then_some(bytes),
+            body: if body.len() > MAX_CARRIED_BYTES { body.clone() } else { Bytes::new() },
+        }
+    }
+}
+
+impl Holders {
+    fn nodes(self) -> impl Iterator<Item = Incarnation> {
+        [self.node].into_iter().chain(self.spare)
+    }
+}
+
+impl Owner {
+    /// Does what must come before a change's 202. `owner` is a guess. `None` if a token can carry the body.
+    pub(crate) async fn prepare_to_defer(
+        &self,
+        request: &Request,
+        owner: Option<Incarnation>,
+    ) -> Result<Option<Holders>, Reply> {
+        let (view, offer) = (self.cluster.view(), Offer::of(request));
+        self.check_backlog(&offer)?;
+        let owner = owner.filter(|owner| Some(*owner) != view.me);
+        if offer.body.is_empty() {
+            if let Some(owner) = owner.filter(|_| offer.backlog_bytes.is_some()) {
+                self.make_offer(owner, offer).await?;
+            }
+            return Ok(None);
+        }
+        let node = view.me.ok_or_else(|| unavailable("this node is out of the roster"))?;
+        self.hold_with_patience(&offer).await?;
+        let ranked = view.ranked(&request.name, Role::Node).into_iter().map(|it| it.incarnation);
+        let others = ranked.filter(|it| *it != node && Some(*it) != owner);
+        let peers = Vec::from_iter(owner.into_iter().chain(others).take(MAX_PEERS_ASKED));
+        let spare = self.find_spare(request, peers).await;
+        let spare = spare.inspect_err(|_| self.held.release(request.tenant, request.id))?;
+        Ok(Some(Holders { node, id: request.id, spare }))
+    }
+
+    async fn find_spare(
+        &self,
+        request: &Request,
+        peers: Vec<Incarnation>,
+    ) -> Result<Option<Incarnation>, Reply> {
+        for peer in peers {
+            if self.make_offer(peer, Offer::of(request)).await? {
+                return Ok(Some(peer));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn hold_with_patience(
+        &self,
+        Offer { tenant, id, body, .. }: &Offer,
+    ) -> Result<(), Error> {
+        let deadline = self.host.now() + WAIT_FOR_ROOM;
+        loop {
+            let held = self.held.hold((*tenant, *id), body, Charged::ToRequest);
+            if held.is_ok() || self.host.now() >= deadline || !self.held.may_wait(*tenant, body) {
+                return held;
+            }
+            self.host.sleep(self.host.jitter(PAUSE)).await;
+        }
+    }
+
+    /// Whether `peer` has taken it. The error is a 429, which the client is to get.
+    async fn make_offer(&self, peer: Incarnation, offer: Offer) -> Result<bool, Reply> {
+        let bytes = offer.body.len();
+        let call = self.cluster.ask(self.cluster.way_to(peer), Message::Offer(offer));
+        let patience = PEER_PATIENCE + Duration::from_secs(bytes as u64) / MIN_BYTES_PER_SECOND;
+        match self.host.timeout(patience, call).await {
+            Ok(Ok(Outcome::Replied(reply))) if reply.status == 429 => Err(reply),
+            outcome => Ok(matches!(outcome, Ok(Ok(Outcome::Replied(Reply { status: 200, .. }))))),
+        }
+    }
+
+    /// Answers a peer's offer.
+    pub(crate) fn take_offer(&self, offer: &Offer) -> Outcome {
+        let taken = self.check_backlog(offer).and_then(|()| match offer.body.is_empty() {
+            true => Ok(()),
+            false => self.held.hold((offer.tenant, offer.id), &offer.body, Charged::No),
+        });
+        taken.map_or_else(Outcome::from, |()| Outcome::Replied(Reply::ok(Bytes::new())))
+    }
+
+    /// Only a lack of room counts. Whatever else is wrong is for the fetch to find.
+    fn check_backlog(&self, offer: &Offer) -> Result<(), Error> {
+        let Some(bytes) = offer.backlog_bytes else { return Ok(()) };
+        match self.namespaces.check_backlog(&offer.name, offer.tenant, bytes) {
+            full @ Err(Error::Overloaded { .. }) => full,
+            _ => Ok(()),
+        }
+    }
+
+    /// The body, from this node if it has it. `None` if no node has it any more.
+    pub(crate) async fn collect_body(
+        &self,
+        tenant: Tenant,
+        holders: Holders,
+        deadline: Instant,
+    ) -> Result<Option<Bytes>, Error> {
+        if let Some(body) = self.held.get(tenant, holders.id) {
+            return Ok(Some(body));
+        }
+        let ask = |peer| {
+            let message = Message::HeldBody(tenant, holders.id).encode();
+            let call = self.cluster.call(self.cluster.way_to(peer), Service::Forward, message);
+            self.host.until(deadline, call)
+        };
+        let mut replies =
+            FuturesUnordered::from_iter(self.living_peers(holders).into_iter().map(ask));
+        let mut otherwise = Ok(None);
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(Ok(body)) if body.is_empty() => {}
+                Ok(Ok(body)) => return Ok(Some(body)),
+                _ => otherwise = Err(unavailable("the node that holds the body did not reply")),
+            }
+        }
+        otherwise
+    }
+
+    /// Frees both copies of a body, of so many `bytes`, whose change has been answered.
+    pub(crate) fn release_body(&self, tenant: Tenant, holders: Holders, bytes: usize) {
+        self.held.release(tenant, holders.id);
+        for peer in self.living_peers(holders) {
+            let mut unsent = self.releases.0.lock();
+            let bodies = unsent.entry(peer).or_default();
+            bodies.push((tenant, holders.id));
+            if bytes > SMALL_BODY_BYTES {
+                self.send_releases(peer, Duration::ZERO);
+            } else if bodies.len() == 1 {
+                self.send_releases(peer, RELEASE_DELAY);
+            }
+        }
+    }
+
+    fn send_releases(&self, peer: Incarnation, delay: Duration) {
+        let (host, cluster, unsent) =
+            (self.host.clone(), self.cluster.clone(), self.releases.0.clone());
+        self.host.detach(async move {
+            host.sleep(delay).await;
+            let Some(bodies) = unsent.lock().remove(&peer) else { return };
+            let message = Message::AllAnswered(bodies).encode();
+            let call = cluster.call(cluster.way_to(peer), Service::Forward, message);
+            // If this is lost, the bodies expire.
+            let _ = host.timeout(HOLD_TIME, call).await;
+        });
+    }
+
+    fn living_peers(&self, holders: Holders) -> Vec<Incarnation> {
+        let view = self.cluster.view();
+        let is_evicted = |node| matches!(view.standing(node), Standing::Evicted { .. });
+        holders
+            .nodes()
+            .filter(|it| !view.own_incarnations.contains(it) && !is_evicted(*it))
+            .collect()
+    }
+}
