@@ -14,7 +14,7 @@ use serde_json::value::to_raw_value;
 use tokio::time::sleep;
 
 use crate::record::{Event, Exchange, Line, Micros, Record, Reply, SECOND, Setup};
-use crate::request::{LEDGER_ROWS, Request};
+use crate::request::{Batch, LEDGER_ROWS, Request};
 
 pub const SDK_PATIENCE: Duration = Duration::from_secs(60);
 /// Most clients give up sooner, so that a paused node does not capture every client.
@@ -148,10 +148,6 @@ impl Session {
         if let Some(count) = request.retry_count() {
             client = client.with_header("x-stainless-retry-count", &count.to_string());
         }
-        // A ledger is deleted again and again on purpose.
-        if *request == Request::Drop {
-            client = client.confirming_repeats();
-        }
         let (method, path, body) = request.render(namespace);
         let is_change = request.identity().is_some()
             || matches!(
@@ -164,7 +160,14 @@ impl Session {
         if is_change {
             self.append(&Line::Sending(exchange.clone().into()));
         }
-        let reply = client.send(method, &path, body).await;
+        let reply = match &exchange.request {
+            Request::Write(Batch { keyed: false, retry_count: None, marker, .. })
+                if marker % 2 == 0 =>
+            {
+                send_as_current_sdk(&client, &path, body).await
+            }
+            _ => client.send(method, &path, body).await,
+        };
         exchange.returned = self.now();
         exchange.reply = reply.ok().map(keep);
         exchange
@@ -182,6 +185,26 @@ impl Session {
         text.push(b'\n');
         self.file.lock().write_all(&text).expect("a record with a gap proves nothing");
     }
+}
+
+/// One attempt at a write, and its fetch. A proxy has sent the attempt twice, and it is too long for its token to carry.
+async fn send_as_current_sdk(
+    client: &Client,
+    path: &str,
+    body: String,
+) -> Result<freshet_local::Reply> {
+    let asking = client.clone().with_header("prefer", "respond-async");
+    let (asking, body) =
+        (asking.with_header("x-stainless-retry-count", "0"), body + &" ".repeat(2_000));
+    let send = || asking.send("POST", path, body.clone());
+    let accepted = tokio::join!(send(), send()).0?;
+    let Some(location) = accepted.headers.get("location") else { return Ok(accepted) };
+    let mut fetched =
+        client.get(&format!("/{}", location.to_str()?.trim_start_matches("../"))).await?;
+    if fetched.status == 200 {
+        fetched.body = fetched.ok()?["result"]["success"].to_string().into();
+    }
+    Ok(fetched)
 }
 
 fn keep(reply: freshet_local::Reply) -> Reply {

@@ -178,16 +178,6 @@ impl Client {
             .await
     }
 
-    /// Sends a request with no header, and once more with a key if it is taken for a duplicate.
-    async fn send_on_purpose(&self, node: usize, call: Call) -> Attempt<(u16, Value)> {
-        match self.send(node, call.clone(), None, CALM_PATIENCE).await {
-            Attempt::Refused(409) => {
-                self.send(node, call, Some(self.unique()), CALM_PATIENCE).await
-            }
-            attempt => attempt,
-        }
-    }
-
     /// A request that changes no document, and so is not recorded. It must succeed at once.
     pub async fn manage(&self, method: &str, path: String, body: Value) -> Value {
         let (status, reply) = self.try_to_manage(method, path, body).await;
@@ -199,7 +189,7 @@ impl Client {
     pub async fn try_to_manage(&self, method: &str, path: String, body: Value) -> (u16, Value) {
         let method = method.parse().expect("the method is valid");
         let call = Call { method, path, body: (!body.is_null()).then_some(body) };
-        match self.send_on_purpose(self.any_node(), call).await {
+        match self.send(self.any_node(), call, None, CALM_PATIENCE).await {
             Attempt::Answered(answer) => answer,
             attempt => panic!("a request failed: {attempt:?}"),
         }
@@ -209,7 +199,7 @@ impl Client {
     pub async fn status_of(&self, node: usize, method: &str, path: String, body: Value) -> u16 {
         let method = method.parse().expect("the method is valid");
         let call = Call { method, path, body: (!body.is_null()).then_some(body) };
-        match self.send_on_purpose(node, call).await {
+        match self.send(node, call, None, CALM_PATIENCE).await {
             Attempt::Answered((status, _)) | Attempt::Refused(status) => status,
             Attempt::Unknown => panic!("a request got no certain answer"),
         }

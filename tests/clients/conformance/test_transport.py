@@ -81,7 +81,9 @@ def test_similar_names_are_different_namespaces(plain):
 
 def test_what_the_sdks_add_is_ignored(plain):
     headers = {"Prefer": "respond-async", "X-Stainless-Retry-Count": "0"}
-    send("POST", f"{plain.v2}?stainless_overload=copyFrom", WRITE[2], headers).ok()
+    # With both, a change would be deferred.
+    for name, value in headers.items():
+        send("POST", f"{plain.v2}?stainless_overload=copyFrom", WRITE[2], {name: value}).ok()
     query = {"queries": [{"top_k": 1}]}
     reply = send("POST", f"{plain.v2}/query?stainless_overload=multiQuery", query, headers).ok()
     assert reply["results"] == [{"rows": [{"id": 1}]}]

@@ -8,13 +8,11 @@ from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from test_late_attempts import NODES, ids, send, through, write_with_python
+from test_late_attempts import AS_AN_OLD_SDK, NODES, ids, send, through, write_with_python
 from turbopuffer import AsyncTurbopuffer, DefaultHttpxClient, InternalServerError, NotFoundError, Turbopuffer
 from turbopuffer.lib.transport_urllib3 import Urllib3Transport
 
 URL = NODES[0]["url"]
-# With this, the SDK does not offer to fetch a deferred answer. Version 1.21 never does.
-AS_AN_OLD_SDK = {"extra_headers": {"Prefer": "handling=strict"}}
 
 
 class KnownBug(Exception):

@@ -68,7 +68,6 @@ impl Tenants {
 
     pub fn client(&self, node: usize, key: &str) -> Client {
         Client::new(&self.cluster.urls()[node])
-            .confirming_repeats()
             .with_header("authorization", &format!("Bearer {key}"))
     }
 

@@ -221,22 +221,11 @@ async fn a_node_that_was_down_serves_nothing_under_a_revoked_key_and_can_erase_i
     revoke(&cluster, &["key"]).await;
     cluster.start_all().await.unwrap();
 
-    // Only the deletion of a log that cannot be read loses receipts.
-    let sender = |name: &str, key| match name {
-        "logged" => client
-            .clone()
-            .with_header("idempotency-key", key)
-            .with_header("x-stainless-retry-count", "0"),
-        _ => client.clone(),
-    };
     for table in [&mut asked, &mut logged] {
         assert_eq!(status_of_query(&client, &table.name).await, 424);
         table.delete_namespace(&client).await;
         let purge = format!("/v1/namespaces/{}/purge", table.name);
-        settled(async || sender(&table.name, "purge").send("POST", &purge, "").await)
-            .await
-            .ok()
-            .unwrap();
+        settled(async || client.send("POST", &purge, "").await).await.ok().unwrap();
     }
     for table in [&mut asked, &mut logged] {
         let path = format!("/_control/encryption?prefix=freshet/namespaces/{}/", table.name);
@@ -245,7 +234,12 @@ async fn a_node_that_was_down_serves_nothing_under_a_revoked_key_and_can_erase_i
             keys.as_object().unwrap().values().all(|key| key == "")
         };
         until_true("nothing under the key is left", is_erased).await;
-        table.upsert(&sender(&table.name, "load"), 0..20, 2).await;
+        // The deletion of a log that cannot be read loses receipts, after which no client's key is served.
+        settled(async || client.write(&table.name, &table.batch(0..20, 2)).await)
+            .await
+            .ok()
+            .unwrap();
+        table.expect(0..20, 2);
     }
     until_true("the disk is wiped", async || !has_file_of(node.directory(), "idle")).await;
     asked.check(&client).await;

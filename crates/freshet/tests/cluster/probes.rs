@@ -2,7 +2,6 @@
 #![cfg(target_os = "linux")]
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -20,8 +19,6 @@ const REMOVE: &str = r#"{"deletes": [1]}"#;
 const CLOSE: &str = "Connection: close\r\n";
 /// The BPF instruction `ret #0`, with which a socket drops every packet.
 const DROP_ALL: SockFilter = SockFilter::new(0x06, 0, 0, 0);
-
-static REQUESTS: AtomicU64 = AtomicU64::new(0);
 
 trait Stream: AsyncRead + AsyncWrite + Unpin {}
 
@@ -43,8 +40,6 @@ impl Port {
     }
 
     fn request(&self, action: &str, body: &str, headers: &str) -> String {
-        let key = REQUESTS.fetch_add(1, Relaxed);
-        let headers = &format!("Idempotency-Key: {key}\r\nX-Stainless-Retry-Count: 0\r\n{headers}");
         head(&format!("POST /v2/namespaces/probed{action}"), &self.key, body.len(), headers) + body
     }
 

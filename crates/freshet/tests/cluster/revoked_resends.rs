@@ -99,7 +99,7 @@ async fn the_key_that_a_name_used_to_have_neither_blocks_nor_endangers_its_next_
 }
 
 #[tokio::test]
-async fn no_attempt_without_a_key_brings_back_a_namespace_that_was_deleted_with_its_log_unread() {
+async fn no_attempt_with_a_count_brings_back_a_namespace_that_was_deleted_with_its_log_unread() {
     let cluster = &start(1).await;
     let client = cluster.client(0);
     cluster.indexer(0).terminate().await;
@@ -111,7 +111,7 @@ async fn no_attempt_without_a_key_brings_back_a_namespace_that_was_deleted_with_
     }
     restart_without(cluster, "key").await;
     matter.delete_namespace(&client).await;
-    for sender in [client.clone(), counted("0")] {
+    for sender in [counted("1"), counted("0")] {
         assert_eq!(sender.send("POST", PATH, write.clone()).await.unwrap().status, 503);
     }
     assert_eq!(status_of_query(&client, "matter").await, 404);

@@ -230,7 +230,8 @@ async fn a_node_can_be_told_to_refuse_changes_without_an_idempotency_key() {
     for (method, path, body) in changes {
         let counted = plain.clone().with_header("x-stainless-retry-count", "0");
         let keyed = plain.clone().with_header("idempotency-key", &format!("{method} {path}"));
-        for (client, status) in [(&plain, 400), (&counted, 400), (&keyed, 200)] {
+        let from_sdk = counted.clone().with_header("prefer", "respond-async");
+        for (client, status) in [(&plain, 400), (&counted, 400), (&from_sdk, 202), (&keyed, 200)] {
             let send = async || client.send(method, path, body.to_string().into_bytes()).await;
             assert_eq!(settled(send).await.status, status, "{method} {path}");
         }

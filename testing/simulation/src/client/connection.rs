@@ -81,9 +81,6 @@ pub(crate) async fn exchange(
             Attempt::Answered((202, location().into()))
         }
         503 if is_in_doubt => Attempt::Unknown,
-        409 if reply["error"].as_str().is_some_and(|it| it.contains("a late duplicate")) => {
-            Attempt::Refused(409)
-        }
         status @ (429 | 503) => Attempt::Refused(status),
         status => Attempt::Answered((status, reply)),
     }

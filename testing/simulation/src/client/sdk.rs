@@ -25,7 +25,7 @@ pub(crate) enum Sdk {
     /// It only numbers its attempts, as earlier versions do.
     Counting,
     /// As for Python and TypeScript, it also fetches the location of a 202, with retries of their own.
-    /// Its transport may send a DELETE twice.
+    /// Its runtime or a proxy may send any request twice.
     Fetching,
 }
 
@@ -97,9 +97,14 @@ impl Client {
 
     async fn retry(&self, sdk: Sdk, call: &Call) -> Retried {
         let (dice, mut had_doubt) = (&self.fleet.world.dice, false);
-        let is_copied = sdk == Sdk::Fetching && call.method == Method::DELETE;
+        let is_copied = sdk == Sdk::Fetching && dice.chance(0.5);
         for retry_count in 0..=MAX_RETRIES {
             let sent = self.moment();
+            if sdk == Sdk::Fetching && dice.chance(0.2) {
+                // A proxy's copy, whose connection stays open. That of a fetch may be applied though the SDK's own is refused.
+                self.hold_back(sdk.request(call, retry_count), Socket::Open);
+                had_doubt |= call.method == Method::GET;
+            }
             let mut attempt = self.send_or_hold_back(sdk, call, retry_count).await;
             had_doubt |= attempt == Attempt::Unknown;
             if is_copied && attempt == Attempt::Unknown {
@@ -140,9 +145,7 @@ impl Client {
         let first = Call::of(namespace, &operation).into_request(None);
         let resend = self.try_once(self.any_node(), namespace, operation, CALM_PATIENCE).await;
         if matches!(resend, Attempt::Answered(_)) {
-            // As behind a proxy. But a repeat of a refused change is applied if its client is there.
-            let is_done = matches!(resend, Attempt::Answered(Answer::Affected(_) | Answer::Yes));
-            self.hold_back(first, if is_done { Socket::Open } else { Socket::Closed });
+            self.hold_back(first, Socket::Closed);
         }
     }
 

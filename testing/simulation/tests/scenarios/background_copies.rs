@@ -49,7 +49,9 @@ fn a_late_attempt_to_start_a_copy_does_not_undo_its_deletion() {
         tell(adjust, async |client| {
             create(client).await;
             let attempt = |count| start(client, from_sdk(Request::post(START), language, count));
-            assert_eq!(ending(client, 1, &body_of(&attempt(1).await)).await, 200);
+            let fetch = Request::get(location(attempt(1).await).trim_start_matches("/.."));
+            let fetched = body_of(&send(client, 0, fetch, &Value::Null).await);
+            assert_eq!(ending(client, 1, &fetched["result"]["success"]).await, 200);
             client.insist(KEY, "copy", &Operation::Delete).await;
             for count in [0, 2] {
                 attempt(count).await;

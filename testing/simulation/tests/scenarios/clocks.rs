@@ -160,7 +160,7 @@ fn a_resent_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_that_
             drop(freezes);
         };
         let (held, ()) = tokio::join!(client.send_abandoned(router, NAME, &write, None), meanwhile);
-        assert!(matches!(held, Attempt::Refused(409 | 503)), "{held:?}");
+        assert!(matches!(held, Attempt::Refused(503)), "{held:?}");
     });
 }
 

@@ -342,7 +342,10 @@ fn copies_that_are_abandoned_again_and_again_keep_no_deleted_source_from_being_p
             assert!(kept.is_empty(), "{kept:?}");
             // Its key was refused over five minutes ago.
             let late = client.attempt(0, &stalled.name, &copy(), Some(KEY), CALM_PATIENCE).await;
-            assert_eq!((late, stalled.read().await), (Attempt::Unknown, Answer::Absent));
+            assert_eq!(
+                (late, stalled.read().await),
+                (Attempt::Answered(Answer::Absent), Answer::Absent)
+            );
             assert_eq!(client.insist(KEY + 1, &stalled.name, &copy()).await.0, Answer::Absent);
         },
     );

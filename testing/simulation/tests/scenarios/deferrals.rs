@@ -1,4 +1,4 @@
-//! An SDK's deletion, or its first attempt that would be refused, takes effect when its token is fetched.
+//! A current SDK's change takes effect when its token is fetched, and then only once.
 
 use bytes::Bytes;
 use freshet_governor::Pool;
@@ -26,18 +26,7 @@ pub(super) async fn send(
 }
 
 pub(super) fn from_sdk(request: Builder, language: &str, retry_count: u16) -> Builder {
-    on_runtime(request, language, ("node", "v22.12.0"), retry_count)
-}
-
-fn on_runtime(
-    request: Builder,
-    language: &str,
-    runtime: (&str, &str),
-    retry_count: u16,
-) -> Builder {
     request
-        .header("x-stainless-runtime", runtime.0)
-        .header("x-stainless-runtime-version", runtime.1)
         .header("prefer", "respond-async")
         .header("x-stainless-lang", language)
         .header("x-stainless-retry-count", retry_count)
@@ -71,12 +60,15 @@ async fn ids(client: &Client) -> Option<Vec<u64>> {
     Some(reply["rows"].as_array()?.iter().map(|row| row["id"].as_u64().unwrap()).collect())
 }
 
-/// Has both attempts at one write of row 1 answered, deletes the row, and begins the same write anew.
+fn put(id: u64, text_bytes: usize) -> Value {
+    json!({"upsert_rows": [{"id": id, "note": "a".repeat(text_bytes)}]})
+}
+
+/// Makes a write of row 1 whose first reply is lost, deletes the row, and begins the same write anew.
 async fn repeat_after_a_lost_reply(client: &Client, text_bytes: usize) -> String {
-    let write = json!({"upsert_rows": [{"id": 1, "note": "a".repeat(text_bytes)}]});
-    for retry_count in [0, 1] {
-        assert_eq!(post(client, &write, retry_count).await.status(), 200);
-    }
+    let write = put(1, text_bytes);
+    location(post(client, &write, 0).await);
+    assert_eq!(fetch(client, 0, &location(post(client, &write, 1).await)).await, 200);
     change(client, remove(1)).await;
     location(post(client, &write, 0).await)
 }
@@ -103,23 +95,97 @@ fn a_repeat_takes_effect_once_at_whichever_nodes_its_token_is_fetched() {
 }
 
 #[test]
-fn an_hour_old_write_that_is_made_again_is_deferred_in_place_of_its_429() {
+fn a_full_backlog_refuses_a_write_before_its_202_at_every_node() {
     tell(
         |plan| (plan.indexers, plan.settings.backlog_limit_bytes) = (0, 64 << 10),
         async |client| {
-            let write = |id| json!({"upsert_rows": [{"id": id, "note": "a".repeat(4_000)}]});
-            for id in 0..40 {
-                post(client, &write(id), 0).await;
+            for text_bytes in [4_000, 1] {
+                for id in 0.. {
+                    if send(client, 0, Request::post(PATH), &put(id, text_bytes)).await.status()
+                        == 429
+                    {
+                        break;
+                    }
+                }
             }
-            sleep(ms(3_600_000)).await;
-            assert_eq!(post(client, &write(40), 0).await.status(), 429);
-            assert_eq!(fetch(client, 0, &location(post(client, &write(0), 0).await)).await, 429);
+            for (node, text_bytes) in (0..3).flat_map(|node| [(node, 500), (node, 4_000)]) {
+                let request = from_sdk(Request::post(PATH), "js", 0);
+                let reply = send(client, node, request, &put(0, text_bytes)).await;
+                assert!(reply.status() == 429 && reply.headers().contains_key("retry-after"));
+                assert_eq!(held_bytes(client), 0);
+            }
+        },
+    );
+}
+
+fn held_bytes(client: &Client) -> u64 {
+    let nodes = client.fleet.node_addresses().into_iter().filter_map(|it| client.fleet.node(it));
+    nodes.map(|node| node.namespaces().memory().held_bytes(Pool::Requests)).sum()
+}
+
+/// The node dies before the fetch, or after the fetch has been applied and has lost its reply.
+#[test]
+fn the_loss_of_any_one_node_fails_no_call() {
+    for (receiver, lost) in (0..3).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        for was_applied in [false, true] {
+            tell(
+                |_| {},
+                async |client| {
+                    send(client, 0, Request::post(PATH), &put(2, 1)).await;
+                    let request = from_sdk(Request::post(PATH), "python", 0);
+                    let location = location(send(client, receiver, request, &put(1, 4_000)).await);
+                    if was_applied {
+                        assert_eq!(fetch(client, lost, &location).await, 200);
+                        change(client, remove(1)).await;
+                    }
+                    client.fleet.kill(lost);
+                    assert_eq!(
+                        fetch(client, (lost + 1) % 3, &location).await,
+                        200,
+                        "{receiver} {lost}"
+                    );
+                    let query = Request::post(format!("{PATH}/query"));
+                    let found = send(client, (lost + 1) % 3, query, &json!({"top_k": 9})).await;
+                    let found: Value = serde_json::from_slice(found.body()).unwrap();
+                    assert_eq!(
+                        found["rows"].as_array().unwrap().len(),
+                        if was_applied { 1 } else { 2 }
+                    );
+                },
+            );
+        }
+    }
+}
+
+#[test]
+fn an_answered_body_is_freed_at_once_and_its_receipt_answers_later_fetches() {
+    tell(
+        |_| {},
+        async |client| {
+            let location = location(post(client, &put(1, 4_000), 0).await);
+            let first = send(client, 1, Request::get(&location), &Value::Null).await;
+            let rows =
+                Vec::from_iter((0..100).map(|id| json!({"id": id, "note": "a".repeat(4_000)})));
+            let large = self::location(post(client, &json!({"upsert_rows": rows}), 0).await);
+            assert!(held_bytes(client) > 2 * 300_000);
+            assert_eq!(fetch(client, 2, &large).await, 200);
+            sleep(ms(500)).await;
+            assert_eq!(held_bytes(client), 0);
+            client.fleet.replace_all().await;
+            client.fleet.settle().await;
+            let again = send(client, 2, Request::get(&location), &Value::Null).await;
+            let [first, again] = [first, again].map(|response| {
+                let mut reply: Value = serde_json::from_slice(response.body()).unwrap();
+                reply["result"]["success"]["performance"].take();
+                reply
+            });
+            assert!(first == again && first["result"]["success"]["rows_upserted"] == 1, "{again}");
         },
     );
 }
 
 #[test]
-fn a_token_outlives_its_node_unless_that_held_its_body() {
+fn a_token_outlives_all_nodes_unless_they_held_its_body() {
     for (text_bytes, status, rows) in [(1, 200, vec![1]), (4_000, 503, vec![])] {
         tell(
             |_| {},
@@ -210,45 +276,15 @@ fn a_token_that_is_altered_or_moved_to_another_namespace_does_nothing() {
 }
 
 #[test]
-fn a_resend_is_never_deferred_nor_is_an_sdk_that_might_resend_after_a_fetch() {
-    tell(
-        |_| {},
-        async |client| {
-            for (language, retry_count) in [("php", 0), ("go", 1), ("python", 1)] {
-                assert_eq!(delete(client, language, retry_count).await.status(), 404);
-            }
-        },
-    );
-}
-
-#[test]
-fn a_transports_copy_of_a_resent_deletion_takes_no_later_namespace() {
+fn a_transports_copy_of_an_older_sdks_deletion_takes_no_later_namespace() {
     tell(
         |_| {},
         async |client| {
             for status in [200, 503] {
                 change(client, upsert(client, [1], 0)).await;
-                assert_eq!(delete(client, "python", 1).await.status(), status);
+                let request = Request::delete(PATH).header("x-stainless-retry-count", 1);
+                assert_eq!(send(client, 0, request, &Value::Null).await.status(), status);
             }
-            assert_eq!(ids(client).await, Some(vec![1]));
-        },
-    );
-}
-
-/// Its first copy stands for one that came before the cluster's upgrade was complete.
-#[test]
-fn a_deferred_copy_of_a_deletion_that_was_not_deferred_takes_no_later_namespace() {
-    tell(
-        |_| {},
-        async |client| {
-            let send = async |request: Builder| {
-                let request = request.header("x-stainless-async", "async:asyncio");
-                change(client, upsert(client, [1], 0)).await;
-                send(client, 0, request.header("x-stainless-retry-count", 0), &Value::Null).await
-            };
-            assert_eq!(send(Request::delete(PATH)).await.status(), 200);
-            let location = location(delete(client, "python", 0).await);
-            assert_eq!(send(Request::get(location)).await.status(), 503);
             assert_eq!(ids(client).await, Some(vec![1]));
         },
     );
@@ -272,61 +308,34 @@ fn a_deferred_copy_is_finished_though_its_source_was_deleted_while_it_ran() {
     });
 }
 
-/// The node is sent the very same as by one call whose first reply was lost, which must change nothing.
 #[test]
-#[should_panic(expected = "known bug repeat_told_unknown")]
 fn a_repeat_is_applied_though_its_first_attempt_never_arrived() {
     tell(
         |_| {},
         async |client| {
-            let write = json!({"upsert_rows": [{"id": 1}]});
-            assert_eq!(post(client, &write, 0).await.status(), 200);
-            change(client, remove(1)).await;
-            assert!(post(client, &write, 1).await.status() == 200, "known bug repeat_told_unknown");
+            for retry_count in [0, 1, 0, 3] {
+                let location = location(post(client, &put(1, 1), retry_count).await);
+                assert_eq!(
+                    (fetch(client, 0, &location).await, ids(client).await),
+                    (200, Some(vec![1]))
+                );
+                change(client, remove(1)).await;
+            }
         },
     );
 }
 
+/// Its first attempt stands for one that a node without `format-8` applied.
 #[test]
-fn a_write_that_a_javascript_runtime_sends_twice_takes_effect_once() {
-    for (runtime, text_bytes) in [(("node", "v24.3.0"), 1), (("deno", "2.9.8"), 4_000)] {
-        tell(
-            |_| {},
-            async |client| {
-                let write = json!({"upsert_rows": [{"id": 1, "note": "a".repeat(text_bytes)}]});
-                let post =
-                    || send(client, 0, on_runtime(Request::post(PATH), "js", runtime, 0), &write);
-                // The second call is a new one.
-                for _ in 0..2 {
-                    assert_eq!(post().await.status(), 202);
-                    let location = location(post().await);
-                    for rows in [vec![1], vec![]] {
-                        assert_eq!(fetch(client, 1, &location).await, 200);
-                        assert_eq!(ids(client).await, Some(rows));
-                        change(client, remove(1)).await;
-                    }
-                    post().await;
-                    assert_eq!(ids(client).await, Some(vec![]));
-                }
-            },
-        );
-    }
-}
-
-#[test]
-fn a_late_copy_of_a_deferred_attempt_is_not_applied_once_the_call_before_it_is_forgotten() {
+fn a_deferred_resend_of_an_attempt_that_was_not_deferred_is_not_applied() {
     tell(
         |_| {},
         async |client| {
-            let write = json!({"upsert_rows": [{"id": 1, "note": "a".repeat(4_000)}]});
-            assert_eq!(post(client, &write, 0).await.status(), 200);
-            sleep(ms(280_000)).await;
-            let location = location(post(client, &write, 0).await);
-            assert_eq!(fetch(client, 1, &location).await, 200);
+            let first = Request::post(PATH).header("x-stainless-retry-count", 0);
+            assert_eq!(send(client, 0, first, &put(1, 4_000)).await.status(), 200);
             change(client, remove(1)).await;
-            sleep(ms(60_000)).await;
-            assert_eq!(post(client, &write, 0).await.status(), 202);
-            assert_eq!(ids(client).await, Some(vec![]));
+            let location = location(post(client, &put(1, 4_000), 1).await);
+            assert_eq!((fetch(client, 1, &location).await, ids(client).await), (503, Some(vec![])));
         },
     );
 }
@@ -339,7 +348,7 @@ fn no_held_body_gives_way_before_its_change_is_answered() {
             let mut locations = Vec::new();
             for id in 0..300 {
                 let write = json!({"upsert_rows": [{"id": id, "note": "a".repeat(1_100)}]});
-                let request = on_runtime(Request::post(PATH), "js", ("deno", "2.9.8"), 0);
+                let request = from_sdk(Request::post(PATH), "js", 0);
                 locations.push(location(send(client, 0, request, &write).await));
             }
             for id in [0, 299] {
@@ -381,40 +390,63 @@ fn every_current_sdk_can_clear_a_name_again_and_no_copy_of_its_request_does() {
 }
 
 #[test]
-fn an_equal_count_is_taken_for_a_copy_only_from_a_java_sdk_that_may_have_made_one() {
-    for (version, status) in [("1.12.0", 503), ("unknown", 503), ("1.13.0", 200)] {
+fn a_write_takes_effect_once_whichever_of_its_requests_a_proxy_or_a_runtime_sends_again() {
+    for (retry_count, text_bytes) in [(0, 1), (0, 4_000), (1, 1), (1, 4_000)] {
         tell(
             |_| {},
             async |client| {
-                for status in [200, status] {
-                    let request = Request::post(PATH)
-                        .header("x-stainless-lang", "java")
-                        .header("x-stainless-package-version", version)
-                        .header("x-stainless-retry-count", 0);
-                    let write = json!({"upsert_rows": [{"id": 1}]});
-                    assert_eq!(send(client, 0, request, &write).await.status(), status);
-                    assert_eq!(ids(client).await == Some(vec![1]), status == 200);
-                    change(client, remove(1)).await;
+                send(client, 0, Request::post(PATH), &put(2, 1)).await;
+                let write = put(1, text_bytes);
+                // The second call is a new one.
+                for _ in 0..2 {
+                    location(post(client, &write, retry_count).await);
+                    assert_eq!(ids(client).await, Some(vec![2]));
+                    let fetched = location(post(client, &write, retry_count).await);
+                    for rows in [vec![1, 2], vec![2]] {
+                        assert_eq!(
+                            (fetch(client, 1, &fetched).await, ids(client).await),
+                            (200, Some(rows))
+                        );
+                        change(client, remove(1)).await;
+                    }
+                    sleep(ms(400_000)).await;
+                    location(post(client, &write, retry_count).await);
+                    assert_eq!(ids(client).await, Some(vec![2]));
                 }
             },
         );
     }
 }
 
-/// The SDK is still waiting, so it fetches the copy's token.
 #[test]
-#[should_panic(expected = "known bug transport_copies_deletion")]
-fn a_write_that_a_proxy_sends_again_after_a_lost_reply_takes_effect_once() {
+fn deferred_writes_leave_no_digest() {
     tell(
         |_| {},
         async |client| {
-            let write = json!({"upsert_rows": [{"id": 1}]});
-            post(client, &write, 0).await;
-            let was_applied = ids(client).await == Some(vec![1]);
-            change(client, remove(1)).await;
-            fetch(client, 0, &location(post(client, &write, 0).await)).await;
-            let is_back = was_applied && ids(client).await == Some(vec![1]);
-            assert!(!is_back, "known bug transport_copies_deletion");
+            assert_eq!(fetch(client, 0, &location(post(client, &put(1, 1), 0).await)).await, 200);
+            sleep(ms(900_000)).await;
+            let keys = client.fleet.world.storage.objects.contents().into_keys();
+            assert_eq!(keys.filter(|key| key.starts_with("digests/")).count(), 0);
+        },
+    );
+}
+
+#[test]
+fn a_body_that_cannot_be_held_gets_a_429_and_a_refused_one_frees_its_memory() {
+    tell(
+        |plan| plan.settings.request_memory_bytes = 32 << 20,
+        async |client| {
+            let memory = client.fleet.node(0).unwrap().namespaces().memory().clone();
+            let half_bytes = memory.largest_bytes(Pool::Requests) / 2;
+            let large = json!({"unknown": "a".repeat(half_bytes as usize)});
+            let held = location(post(client, &large, 0).await);
+            assert_eq!(post(client, &put(1, 4_000), 0).await.status(), 429);
+            assert_eq!(fetch(client, 0, &held).await, 413);
+            assert_eq!(
+                fetch(client, 0, &location(post(client, &put(1, 4_000), 1).await)).await,
+                200
+            );
+            assert!(held_bytes(client) < half_bytes / 2);
         },
     );
 }
@@ -462,78 +494,16 @@ fn a_deferred_copy_can_outlast_its_token_but_an_old_token_begins_no_other() {
     });
 }
 
-fn from_deno(request: Builder) -> Builder {
-    on_runtime(request, "js", ("deno", "2.9.8"), 0)
-}
-
-/// Its first copy stands for one that a node of an earlier release applied.
-#[test]
-fn a_runtimes_deferred_copy_of_a_write_that_was_not_deferred_is_not_applied() {
-    tell(
-        |_| {},
-        async |client| {
-            let write = json!({"upsert_rows": [{"id": 1}]});
-            assert_eq!(post(client, &write, 0).await.status(), 200);
-            change(client, remove(1)).await;
-            let location = location(send(client, 0, from_deno(Request::post(PATH)), &write).await);
-            let reply = send(client, 0, from_deno(Request::get(location)), &Value::Null).await;
-            assert_eq!((reply.status().as_u16(), ids(client).await), (503, Some(vec![])));
-        },
-    );
-}
-
-#[test]
-fn a_repeat_that_cannot_be_held_is_applied_and_an_answered_body_soon_frees_its_memory() {
-    tell(
-        |plan| plan.settings.request_memory_bytes = 32 << 20,
-        async |client| {
-            let memory = client.fleet.node(0).unwrap().namespaces().memory().clone();
-            let half_bytes = memory.largest_bytes(Pool::Requests) / 2;
-            let large = json!({"unknown": "a".repeat(half_bytes as usize)});
-            let held = location(send(client, 0, from_deno(Request::post(PATH)), &large).await);
-            let write = json!({"upsert_rows": [{"id": 1, "note": "a".repeat(4_000)}]});
-            for _ in 0..2 {
-                assert_eq!(post(client, &write, 0).await.status(), 200);
-                assert_eq!(ids(client).await, Some(vec![1]));
-                change(client, remove(1)).await;
-            }
-            assert_eq!(fetch(client, 0, &held).await, 413);
-            sleep(ms(3_000)).await;
-            assert!(memory.held_bytes(Pool::Requests) < half_bytes / 2);
-        },
-    );
-}
-
 #[test]
 fn a_lone_node_that_stops_awaits_no_fetch_once_its_port_is_closed() {
     tell(
         |plan| plan.nodes = 1,
         async |client| {
             let (fleet, write) = (&client.fleet, json!({"deletes": vec![1; 1_000]}));
-            location(send(client, 0, from_deno(Request::post(PATH)), &write).await);
+            location(send(client, 0, from_sdk(Request::post(PATH), "js", 0), &write).await);
             let (began, node) = (fleet.world.now(), fleet.node(0).unwrap());
             fleet.computer(0).unwrap().host().spawn(async move { node.stop().await }).await;
             assert!(fleet.world.now() < began + ms(5_000));
-        },
-    );
-}
-
-#[test]
-fn a_small_write_or_a_resend_that_a_known_proxy_sends_again_takes_effect_once() {
-    tell(
-        |_| {},
-        async |client| {
-            let write = json!({"upsert_rows": [{"id": 1}]});
-            let proxied = || Request::post(PATH).header("x-forwarded-host", "example.com");
-            let post = |count| send(client, 0, from_sdk(proxied(), "js", count), &write);
-            location(post(0).await);
-            assert_eq!(ids(client).await, None);
-            assert_eq!(fetch(client, 1, &location(post(0).await)).await, 200);
-            for status in [200, 503] {
-                change(client, remove(1)).await;
-                assert_eq!(post(1).await.status(), status);
-            }
-            assert_eq!(ids(client).await, Some(vec![]));
         },
     );
 }
@@ -546,7 +516,7 @@ fn a_late_copy_of_a_first_attempt_that_was_refused_is_not_applied() {
             let write = json!({"deletes": [1]});
             change(client, upsert(client, [1], 0)).await;
             change(client, Operation::SetReadOnly(true)).await;
-            assert_eq!(post(client, &write, 0).await.status(), 400);
+            assert_eq!(fetch(client, 0, &location(post(client, &write, 0).await)).await, 400);
             change(client, Operation::SetReadOnly(false)).await;
             let location = location(post(client, &write, 0).await);
             assert_eq!(ids(client).await, Some(vec![1]));

@@ -1,7 +1,7 @@
 //! A resend that says it is one is recognised for a day, from the bucket.
 
 use futures::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::resends::{Meanwhile, OTHER, apply, ids, send};
 use super::*;
@@ -19,6 +19,15 @@ async fn send_with_key(client: &Client, id: u64, retry_count: u16) -> u16 {
         .header("idempotency-key", format!("{id:08x}-0000-4000-8000-000000000000"))
         .header("x-stainless-retry-count", retry_count);
     crate::keys::send(client, 0, request, json!({"upsert_rows": [{"id": id}]})).await
+}
+
+/// The status and the reply, but for its timing.
+async fn post_under_key(client: &Client, key: u64, body: &Value) -> (u16, Value) {
+    let request = http::Request::post("/v2/namespaces/keyed").header("idempotency-key", key);
+    let response = crate::deferrals::send(client, 0, request, body).await;
+    let mut reply: Value = serde_json::from_slice(response.body()).unwrap();
+    reply["performance"].take();
+    (response.status().as_u16(), reply)
 }
 
 /// Lets `time` pass with no process running.
@@ -218,21 +227,34 @@ fn receipts_that_arrive_expired_while_a_digest_is_made_get_into_the_next() {
 
 /// A program that repeats a call under its key sends no count, or its SDK starts again from 0.
 #[test]
-fn a_key_stops_a_repeat_for_a_day_whatever_its_count() {
+fn a_key_gets_its_first_answer_for_a_day_whatever_its_count() {
     tell(
         |plan| plan.nodes = 1,
         async |client| {
             let write = upsert(client, [1], 0);
             let send = || client.attempt(0, OTHER, &write, Some(1_001), CALM_PATIENCE);
             assert!(matches!(send().await, Attempt::Answered(_)));
-            assert_eq!(send_with_key(client, 1, 0).await, 200);
+            let (missing, _) = post_under_key(client, 2, &json!({"patch_rows": [{"id": 1}]})).await;
+            let (_, counted) =
+                post_under_key(client, 1, &json!({"upsert_rows": [{"id": 1}]})).await;
+            assert_eq!(counted["rows_upserted"], 1);
             for name in [OTHER, "keyed"] {
                 client.insist(1_002, name, &Operation::Delete).await;
             }
             sleep(ms(400_000)).await;
             for down in [ms(0), 23 * HOUR, ms(0)] {
+                // Its first answer listed ids, which no digest keeps.
                 assert_eq!(send().await, Attempt::Unknown);
-                assert_eq!(send_with_key(client, 1, 0).await, 503);
+                let again = post_under_key(client, 1, &json!({"upsert_rows": [{"id": 1}]})).await;
+                assert_eq!(again, (200, counted.clone()));
+                assert_eq!(post_under_key(client, 1, &json!({"deletes": [1]})).await.0, 422);
+                assert_eq!(
+                    post_under_key(client, 2, &json!({"patch_rows": [{"id": 1}]})).await.0,
+                    missing
+                );
+                for name in [OTHER, "keyed"] {
+                    assert_eq!(client.insist(0, name, &Operation::Exists).await.0, Answer::Absent);
+                }
                 shut_down_for(client, down).await;
             }
         },

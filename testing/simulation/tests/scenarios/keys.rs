@@ -120,18 +120,16 @@ fn a_deletion_repairs_a_namespace_whose_receipts_are_lost() {
             client.fleet.settle().await;
             assert_eq!(call(client, 0, 3, write(3)).await, 500);
             assert_eq!(call(client, 0, 4, deletion()).await, 503);
-            let first = http::Request::delete(NAMESPACE)
-                .header("idempotency-key", 4)
-                .header("x-stainless-retry-count", 0);
-            assert_eq!(send(client, 0, first, deletion().2).await, 200);
+            assert_eq!(send(client, 0, http::Request::delete(NAMESPACE), deletion().2).await, 200);
             // The receipts that could be read still count.
             assert_eq!(call(client, 0, 2, write(9)).await, 422);
             assert_eq!(call(client, 0, 3, write(3)).await, 503);
             let first = http::Request::post(NAMESPACE)
                 .header("idempotency-key", 3)
                 .header("x-stainless-retry-count", 0);
-            assert_eq!(send(client, 0, first, write(3).2).await, 200);
-            assert_eq!(call(client, 0, 4, deletion()).await, 200);
+            assert_eq!(send(client, 0, first, write(3).2).await, 503);
+            assert_eq!(send(client, 0, http::Request::post(NAMESPACE), write(3).2).await, 200);
+            assert_eq!(call(client, 0, 4, deletion()).await, 503);
             assert_eq!(
                 client.manage("GET", METADATA.into(), Value::Null).await["approx_row_count"],
                 1

@@ -145,14 +145,9 @@ async fn create(client: &Client) -> (usize, usize) {
     (owner, (owner + 1) % 3)
 }
 
-/// Through `node`, and with no resending, but for a repeat that is told to bring a key.
+/// Through `node`, and with no resending.
 async fn succeed(client: &Client, node: usize, operation: Operation) {
-    let mut attempt = client.try_once(node, NAME, operation.clone(), CALM_PATIENCE).await;
-    if attempt == Attempt::Refused(409) {
-        attempt = client
-            .try_once_under(Some(client.unique()), node, NAME, operation, CALM_PATIENCE)
-            .await;
-    }
+    let attempt = client.try_once(node, NAME, operation, CALM_PATIENCE).await;
     assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
 }
 

@@ -223,15 +223,13 @@ fn a_first_attempt_that_arrives_after_a_deletion_is_dropped_if_its_client_has_hu
                 client.fleet.settle().await;
                 for header in headers {
                     let late = client.send_abandoned(0, "broken", &write, header).await;
-                    // Any attempt with no count may be a resend, whose outcome is unknown.
-                    let has_no_count = header != headers[0];
+                    // Any key may be that of a resend, whose outcome is unknown.
                     let expected =
-                        if has_no_count { Attempt::Unknown } else { Attempt::Refused(503) };
+                        if header == headers[1] { Attempt::Unknown } else { Attempt::Refused(503) };
                     assert_eq!(late, expected, "{header:?}");
                 }
-                // Only a probe stops this one.
                 let late = client.send_abandoned_first(0, "broken", &write, 1_001).await;
-                assert_eq!(late, Attempt::Refused(503));
+                assert_eq!(late, Attempt::Unknown);
                 assert_eq!(client.insist(0, "broken", &READ).await.0, Answer::Absent);
                 client.fleet.replace_all().await;
             }
@@ -260,7 +258,7 @@ fn an_sdk_loads_a_namespace_again_at_once_after_a_deletion_that_lost_receipts() 
 
 #[test]
 fn a_duplicate_deletion_whose_receipt_is_lost_spares_the_next_namespace() {
-    for key in [None, Some(1_001)] {
+    for (key, refusal) in [(None, Attempt::Refused(503)), (Some(1_001), Attempt::Unknown)] {
         tell(
             |plan| plan.indexers = 0,
             async |client| {
@@ -274,7 +272,9 @@ fn a_duplicate_deletion_whose_receipt_is_lost_spares_the_next_namespace() {
                     .for_each(|it| storage.overwrite(&it, None));
                 client.fleet.replace_all().await;
                 client.fleet.settle().await;
-                assert_eq!(delete().await, Attempt::Unknown);
+                let header = key.map(|key| ("idempotency-key", key));
+                let late = client.send_abandoned(0, "broken", &Operation::Delete, header).await;
+                assert_eq!(late, refusal);
                 assert_eq!(client.insist(0, "broken", &READ).await.0.rows().len(), 1);
             },
         );
@@ -283,7 +283,6 @@ fn a_duplicate_deletion_whose_receipt_is_lost_spares_the_next_namespace() {
 
 /// Its resend was applied, and then lost. Nothing tells the first attempt from a new load's.
 #[test]
-#[should_panic(expected = "known bug deletion_forgets_receipts")]
 fn a_late_first_attempt_with_a_key_does_not_bring_back_a_namespace_whose_log_was_lost() {
     tell(
         |_| {},
@@ -299,34 +298,30 @@ fn a_late_first_attempt_with_a_key_does_not_bring_back_a_namespace_whose_log_was
                 Attempt::Answered(Answer::Yes)
             };
             delete_after_a_loss(client, FIRST_KEY, resend).await;
-            assert_ne!(send(0).await, 200, "known bug deletion_forgets_receipts");
+            assert_eq!(send(0).await, 503);
         },
     );
 }
 
 #[test]
 fn a_copy_of_a_deferred_call_that_was_refused_is_not_applied_later() {
-    let little_room = |plan: &mut Plan| plan.settings.backlog_limit_bytes = 2_000;
-    tell(little_room, async |client| {
-        let stall = client.fleet.world.hold_log_reads(INDEXER);
-        let send =
-            async |it: &Operation| client.send_numbered(0, "held", it, 0, CALM_PATIENCE).await;
-        let mut write = upsert(client, 0..10, 0);
-        while send(&write).await != Attempt::Refused(429) {
-            write = upsert(client, 0..10, 0);
-        }
-        let Attempt::Answered((202, location)) = client.send_unfetched("held", &write).await else {
-            panic!("a write that finds no room is deferred")
-        };
-        drop(stall);
-        client.await_index("held").await;
-        client.insist(1_001, "held", &Operation::SetReadOnly(true)).await;
-        assert!(matches!(client.fetch(&location).await, Attempt::Answered((400, _))));
-        client.insist(1_002, "held", &Operation::SetReadOnly(false)).await;
-        let before = client.insist(0, "held", &READ).await.0;
-        client.send_unfetched("held", &write).await;
-        assert_eq!(client.insist(0, "held", &READ).await.0, before);
-    });
+    tell(
+        |_| {},
+        async |client| {
+            client.insist(1_000, "held", &upsert(client, 0..10, 0)).await;
+            let write = upsert(client, 0..10, 0);
+            let Attempt::Answered((202, location)) = client.send_unfetched("held", &write).await
+            else {
+                panic!("every write is deferred")
+            };
+            client.insist(1_001, "held", &Operation::SetReadOnly(true)).await;
+            assert!(matches!(client.fetch(&location).await, Attempt::Answered((400, _))));
+            client.insist(1_002, "held", &Operation::SetReadOnly(false)).await;
+            let before = client.insist(0, "held", &READ).await.0;
+            client.send_unfetched("held", &write).await;
+            assert_eq!(client.insist(0, "held", &READ).await.0, before);
+        },
+    );
 }
 
 /// A proxy passes every probe.
@@ -356,11 +351,9 @@ fn behind_a_proxy_no_late_first_attempt_brings_back_a_namespace_whose_log_was_lo
             sdk(Request::get(&old), 0).await;
             assert_eq!(client.insist(0, "broken", &READ).await.0, Answer::Absent);
             let new_key = || sdk(post().header("idempotency-key", 1_004), 0);
-            assert_eq!(new_key().await.status(), 429);
+            assert_eq!(new_key().await.status(), 503);
             let new = location(sdk(post(), 0).await);
             assert_eq!(sdk(Request::get(new), 0).await.status(), 200);
-            sleep(ms(300_000)).await;
-            assert_eq!(new_key().await.status(), 200);
         },
     );
 }

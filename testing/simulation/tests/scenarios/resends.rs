@@ -310,7 +310,7 @@ async fn send_abandoned(client: &Client, change: &Operation) -> (u16, String) {
 }
 
 #[test]
-fn a_late_attempt_with_neither_header_is_dropped_and_a_repeat_under_a_key_is_applied() {
+fn a_late_attempt_with_neither_header_is_dropped_and_a_live_clients_repeat_is_applied() {
     for meanwhile in Meanwhile::ALL {
         tell(
             |plan| meanwhile.adjust(plan),
@@ -325,20 +325,12 @@ fn a_late_attempt_with_neither_header_is_dropped_and_a_repeat_under_a_key_is_app
                 send(&remove(1)).await;
                 meanwhile.happen(client).await;
                 let (status, text) = send_abandoned(client, &write).await;
-                // A router that has only just met the owner probes first, and finds its client gone.
-                let failed_probe = !matches!(meanwhile, Meanwhile::Release)
-                    && status == 503
-                    && text.contains("did not answer a probe");
-                let is_duplicate = status == 409 && text.contains("a late duplicate");
-                assert!(is_duplicate || failed_probe, "{meanwhile:?}: {status} {text}");
-                let late =
-                    client.attempt(client.any_node(), OTHER, &write, None, CALM_PATIENCE).await;
-                assert_eq!(
-                    (late, ids(client).await),
-                    (Attempt::Refused(409), Some(vec![])),
-                    "{meanwhile:?}"
+                assert!(
+                    status == 503 && text.contains("did not answer a probe"),
+                    "{meanwhile:?}: {text}"
                 );
-                send_keyed(client, 1_001, &write).await;
+                assert_eq!(ids(client).await, Some(vec![]), "{meanwhile:?}");
+                send(&write).await;
                 assert_eq!(ids(client).await, Some(vec![1]));
             },
         );
@@ -353,10 +345,7 @@ fn a_late_deletion_whose_resend_found_no_namespace_is_dropped() {
             let resend = client.attempt(0, OTHER, &Operation::Delete, None, CALM_PATIENCE).await;
             assert_eq!(resend, Attempt::Answered(Answer::Absent));
             send_keyed(client, 1, &upsert(client, [1], 0)).await;
-            assert_eq!(
-                client.send_abandoned(1, OTHER, &Operation::Delete, None).await,
-                Attempt::Refused(409)
-            );
+            assert_eq!(client.send_abandoned(1, OTHER, &Operation::Delete, None).await, REFUSED);
             assert_eq!(ids(client).await, Some(vec![1]));
         },
     );
@@ -376,25 +365,6 @@ fn many_clients_can_keep_sending_the_same_bytes_with_neither_header() {
                 }
             };
             join_all((0..30).map(keep_sending)).await;
-        },
-    );
-}
-
-/// A proxy keeps this attempt's connection open.
-#[test]
-fn a_late_attempt_with_neither_header_does_not_bring_a_row_back() {
-    tell(
-        |_| {},
-        async |client| {
-            let write = upsert(client, [1], 0);
-            let [resend, delete, late_attempt] = [&write, &remove(1), &write];
-            for change in [resend, delete] {
-                let sent = client.attempt(0, OTHER, change, None, CALM_PATIENCE).await;
-                assert!(matches!(sent, Attempt::Answered(_)));
-            }
-            client.attempt(0, OTHER, late_attempt, None, CALM_PATIENCE).await;
-            let found = ids(client).await.unwrap();
-            assert!(found.is_empty());
         },
     );
 }

@@ -8,7 +8,6 @@ use super::*;
 type Header = (&'static str, &'static str);
 
 const KEY: Header = ("idempotency-key", "call");
-const VIA: Header = ("via", "1.1 proxy");
 /// Long enough for a receipt to be digested and dropped.
 const TWO_WINDOWS: Duration = ms(700_000);
 
@@ -42,11 +41,11 @@ async fn restart(client: &Client) {
 }
 
 #[test]
-fn a_twin_with_a_key_or_a_count_is_refused_after_the_receipt_of_its_424_has_expired() {
-    for (last, twin) in [
-        (vec![count("2")], vec![count("1")]),
-        (vec![KEY, count("1")], vec![KEY, count("0")]),
-        (vec![KEY, VIA], vec![KEY, VIA]),
+fn the_twin_of_an_attempt_that_got_a_424_undoes_nothing_now_or_after_its_receipt_has_expired() {
+    for (last, twin, status) in [
+        (vec![count("2")], vec![count("1")], 503),
+        (vec![KEY, count("1")], vec![KEY, count("0")], 424),
+        (vec![KEY], vec![KEY], 424),
     ] {
         tell(
             |plan| plan.nodes = 1,
@@ -56,8 +55,11 @@ fn a_twin_with_a_key_or_a_count_is_refused_after_the_receipt_of_its_424_has_expi
                 assert_eq!(put(client, &last, 2).await, 424);
                 set_revoked(client, false).await;
                 assert_eq!(post(client, &[], json!({"deletes": [2]})).await, 200);
-                sleep(TWO_WINDOWS).await;
-                assert_eq!(put(client, &twin, 2).await, 409, "{twin:?}");
+                for _ in 0..2 {
+                    assert_eq!(put(client, &twin, 2).await, status, "{twin:?}");
+                    assert_eq!(rows(client).await, json!([{"id": 1}]));
+                    sleep(TWO_WINDOWS).await;
+                }
                 assert_eq!(put(client, &[("idempotency-key", "new")], 2).await, 200);
             },
         );
@@ -65,9 +67,14 @@ fn a_twin_with_a_key_or_a_count_is_refused_after_the_receipt_of_its_424_has_expi
 }
 
 #[test]
-fn a_call_that_is_repeated_all_through_a_long_revocation_succeeds_unless_it_had_been_applied() {
-    let all = [vec![count("2")], vec![KEY, count("1")], vec![KEY, VIA]];
-    for (headers, was_applied) in all.iter().flat_map(|it| [(it, false), (it, true)]) {
+fn a_call_that_is_repeated_all_through_a_long_revocation_takes_effect_at_most_once() {
+    // The status once the key is back, if the call had not been applied before, and if it had.
+    let all = [
+        (vec![count("2")], [200, 503]),
+        (vec![KEY, count("1")], [424, 200]),
+        (vec![KEY], [424, 200]),
+    ];
+    for ((headers, statuses), was_applied) in all.iter().flat_map(|it| [(it, false), (it, true)]) {
         tell(
             |plan| plan.nodes = 1,
             async |client| {
@@ -79,8 +86,26 @@ fn a_call_that_is_repeated_all_through_a_long_revocation_succeeds_unless_it_had_
                     assert_eq!(put(client, headers, 2).await, 424);
                 }
                 set_revoked(client, false).await;
-                let status = if was_applied { 503 } else { 200 };
-                assert_eq!(put(client, headers, 2).await, status, "{headers:?}");
+                let status = put(client, headers, 2).await;
+                assert_eq!(status, statuses[usize::from(was_applied)], "{headers:?}");
+                let is_back = rows(client).await != json!([]);
+                assert_eq!(is_back, status == 200 && !was_applied, "{headers:?}");
+            },
+        );
+    }
+}
+
+#[test]
+fn a_call_with_no_key_that_got_a_424_can_be_made_again() {
+    for headers in [vec![], vec![count("0")], vec![count("1")]] {
+        tell(
+            |plan| plan.nodes = 1,
+            async |client| {
+                assert_eq!(put(client, &[], 1).await, 200);
+                for (is_revoked, status) in [(true, 424), (false, 200)] {
+                    set_revoked(client, is_revoked).await;
+                    assert_eq!(put(client, &headers, 2).await, status, "{headers:?}");
+                }
             },
         );
     }
@@ -88,7 +113,10 @@ fn a_call_that_is_repeated_all_through_a_long_revocation_succeeds_unless_it_had_
 
 #[test]
 fn the_receipt_of_a_424_lasts_its_window_though_the_head_was_far_behind_the_log() {
-    for (last, twin, refusal) in [(VIA, VIA, 409), (count("1"), count("0"), 503)] {
+    // By the end, a count of 0 is a new call.
+    for (last, twin, refusal, at_the_end) in
+        [(KEY, KEY, 424, 424), (count("1"), count("0"), 503, 200)]
+    {
         tell(
             |plan| (plan.nodes, plan.indexers) = (1, 0),
             async |client| {
@@ -105,7 +133,7 @@ fn the_receipt_of_a_424_lasts_its_window_though_the_head_was_far_behind_the_log(
                 restart(client).await;
                 assert_eq!(put(client, &[twin], 2).await, refusal, "{twin:?}");
                 sleep(TWO_WINDOWS).await;
-                assert_eq!(put(client, &[twin], 2).await, 200, "by now it is a new call");
+                assert_eq!(put(client, &[twin], 2).await, at_the_end, "{twin:?}");
             },
         );
     }
@@ -120,7 +148,7 @@ fn a_resend_is_refused_long_after_a_higher_count_has_found_nothing_to_do() {
             assert_eq!(apply(client, &Operation::Delete, 2).await, Answer::Absent);
             apply(client, &upsert(client, [1], 0), 0).await;
             sleep(TWO_WINDOWS).await;
-            assert_eq!(send(client, &Operation::Delete, 1).await, Attempt::Refused(409));
+            assert_eq!(send(client, &Operation::Delete, 1).await, Attempt::Refused(503));
             assert_eq!(ids(client).await, Some(vec![1]));
             apply(client, &Operation::Delete, 0).await;
         },
@@ -128,18 +156,23 @@ fn a_resend_is_refused_long_after_a_higher_count_has_found_nothing_to_do() {
 }
 
 #[test]
-#[should_panic(expected = "known bug new_keys_refused_after_revoked_deletion")]
-fn a_new_key_is_served_after_a_deletion_under_a_revoked_key() {
+fn after_a_deletion_under_a_revoked_key_no_clients_key_is_served_but_other_calls_are() {
     tell(
         |plan| (plan.nodes, plan.indexers) = (1, 0),
         async |client| {
             assert_eq!(put(client, &[], 1).await, 200);
+            assert_eq!(put(client, &[KEY, count("0")], 2).await, 200);
             set_revoked(client, true).await;
             apply(client, &Operation::Delete, 0).await;
             set_revoked(client, false).await;
-            sleep(TWO_WINDOWS).await;
-            let status = put(client, &[KEY], 2).await;
-            assert_eq!(status, 200, "known bug new_keys_refused_after_revoked_deletion");
+            for _ in 0..2 {
+                assert_eq!(put(client, &[KEY, count("0")], 2).await, 503);
+                assert_eq!(ids(client).await, None);
+                assert_eq!(put(client, &[], 3).await, 200);
+                let deletion = client.send_deferrable(OTHER, &Operation::Delete).await;
+                assert!(matches!(deletion, Attempt::Answered((200, _))), "{deletion:?}");
+                sleep(TWO_WINDOWS).await;
+            }
         },
     );
 }
@@ -184,9 +217,7 @@ fn an_undeletion_recovers_the_receipts_that_a_revocation_hid_from_the_deletion()
                 set_revoked(client, true).await;
                 apply(client, &Operation::Delete, 0).await;
                 set_revoked(client, false).await;
-                let undelete = http::Request::post(format!("/v1/namespaces/{OTHER}/undelete"))
-                    .header("idempotency-key", "undelete")
-                    .header("x-stainless-retry-count", "0");
+                let undelete = http::Request::post(format!("/v1/namespaces/{OTHER}/undelete"));
                 assert_eq!(super::keys::send(client, 0, undelete, json!({})).await, 200);
                 if restarts {
                     restart(client).await;
@@ -195,7 +226,7 @@ fn an_undeletion_recovers_the_receipts_that_a_revocation_hid_from_the_deletion()
                 let late = put(client, &[KEY, count("0")], 2).await;
                 let case = (before, after, restarts);
                 assert_eq!((rows(client).await, late), (json!([{"id": 1}]), status), "{case:?}");
-                assert_eq!(put(client, &[("idempotency-key", "new"), count("0")], 3).await, 200);
+                assert_eq!(put(client, &[], 3).await, 200);
                 assert_eq!(rows(client).await, json!([{"id": 1}, {"id": 3}]));
             },
         );

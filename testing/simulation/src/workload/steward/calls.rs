@@ -13,26 +13,21 @@ use crate::client::{Attempt, CALM_PATIENCE, Client, RESEND_LIMIT};
 use crate::wire::Call;
 use crate::world::ms;
 
+const MAX_CALLS: usize = 20;
+
 pub(super) type Reply = (u16, Value);
 
 /// An attempt at a call that has been answered. It must have no effect.
 #[derive(Clone)]
 pub(super) struct Duplicate {
     request: Request<Bytes>,
-    was_refused: bool,
     pub sent: Duration,
 }
 
 impl Duplicate {
-    /// Once receipts may be missing, only a closed connection gives away a first attempt that has a key.
-    /// The same goes for a refused change with no header, which its client may repeat once a hold is lifted.
-    pub async fn deliver(self, client: &Client, may_lack_receipts: bool) {
-        let (headers, is_fetch) =
-            (self.request.headers(), self.request.method() == http::Method::GET);
-        let is_first = headers.get("x-stainless-retry-count").is_some_and(|it| it == "0");
-        let is_closed =
-            may_lack_receipts && is_first && (is_fetch || headers.contains_key("idempotency-key"))
-                || self.was_refused && headers.is_empty();
+    /// Only a closed connection gives away one that has no header.
+    pub async fn deliver(self, client: &Client) {
+        let is_closed = self.request.headers().is_empty();
         send(client, self.request, if is_closed { Socket::Closed } else { Socket::Open }).await;
     }
 }
@@ -55,6 +50,12 @@ pub(super) async fn insist(
     let give_up = world.now() + RESEND_LIMIT / 2;
     while world.now() < give_up {
         match send(client, make(count), Socket::Open).await {
+            // Its key is spent.
+            Attempt::Answered((424, reply))
+                if count == 0 && reply.to_string().contains("that answer stands") =>
+            {
+                return Some((424, reply));
+            }
             Attempt::Answered((424, _)) | Attempt::Refused(0 | 429 | 503) => {}
             Attempt::Answered(reply) => return Some(reply),
             Attempt::Unknown if may_resend => count += 1,
@@ -65,11 +66,33 @@ pub(super) async fn insist(
     None
 }
 
-/// Makes a call as one of the kinds of client would.
-pub(super) async fn make(client: &Client, call: &Call) -> Option<(Reply, Vec<Duplicate>)> {
+/// Makes a call as one of the kinds of client would, and makes it anew after a 424 that stands.
+/// A namespace that `may_lack_receipts` refuses every client's key, so few calls to it have one.
+pub(super) async fn make(
+    client: &Client,
+    call: &Call,
+    may_lack_receipts: bool,
+) -> Option<(Reply, Vec<Duplicate>)> {
+    let mut all = Vec::new();
+    for _ in 0..MAX_CALLS {
+        let (reply, duplicates) =
+            make_once(client, call, if may_lack_receipts { 3 } else { 5 }).await?;
+        all.extend(duplicates);
+        if reply.0 != 424 {
+            return Some((reply, all));
+        }
+    }
+    None
+}
+
+async fn make_once(
+    client: &Client,
+    call: &Call,
+    last_kind: u64,
+) -> Option<(Reply, Vec<Duplicate>)> {
     let (key, sent) = (client.unique(), client.fleet.world.now());
     let counted = |count| Sdk::Counting.request(call, count);
-    let (reply, duplicates) = match client.fleet.world.dice.within(0..=5) {
+    let (reply, duplicates) = match client.fleet.world.dice.within(0..=last_kind) {
         0 => {
             let plain = || call.clone().into_request(None);
             (insist(client, false, |_| plain()).await?, vec![plain()])
@@ -95,11 +118,7 @@ pub(super) async fn make(client: &Client, call: &Call) -> Option<(Reply, Vec<Dup
             (insist(client, true, keyed).await?, vec![keyed(0), keyed(9)])
         }
     };
-    let was_refused = reply.0 != 200;
-    Some((
-        reply,
-        duplicates.into_iter().map(|request| Duplicate { request, was_refused, sent }).collect(),
-    ))
+    Some((reply, duplicates.into_iter().map(|request| Duplicate { request, sent }).collect()))
 }
 
 /// The result of an operation, which `poll` asks for.

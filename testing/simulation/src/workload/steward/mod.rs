@@ -93,8 +93,10 @@ impl Steward<'_> {
         let call = Call { method: method.parse().expect("it is a method"), path, body };
         let sent = client.fleet.world.now();
         let made;
-        (made, known.undoable_for) =
-            client.fleet.time_deletion(name, calls::make(client, &call)).await;
+        (made, known.undoable_for) = client
+            .fleet
+            .time_deletion(name, calls::make(client, &call, self.may_lack_receipts))
+            .await;
         let ((mut status, mut reply), duplicates) = made?;
         if let Some(token) = reply["token"].as_str() {
             let poll = Call::get(format!("/v1/namespaces/{name}/operations/{token}"));
@@ -117,7 +119,7 @@ impl Steward<'_> {
         self.duplicates.retain(|(_, it)| world.now() < it.sent + RESEND_LIMIT);
         let (change, duplicate) =
             (!self.duplicates.is_empty()).then(|| world.dice.pick(&self.duplicates))?;
-        duplicate.deliver(self.client, self.may_lack_receipts).await;
+        duplicate.deliver(self.client).await;
         metrics::counter!("duplicates of the steward's changes").increment(1);
         Some(change)
     }

@@ -545,7 +545,7 @@ fn the_kept_replies_to_updates_count_against_the_backlog() {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
         (plan.nodes, plan.indexers, plan.settings.backlog_limit_bytes) = (1, 0, 1 << 20);
-        let rig = Rig { passes_gaps: false.into(), fleet: Fleet::launch(&world, plan), world };
+        let rig = Rig { fleet: Fleet::launch(&world, plan), world };
         rig.fleet.settle().await;
         rig.append(NAME, 0..1).await;
         let wide = Value::from_iter((0..1000).map(|it| (format!("{it:a>100}"), "int")));

@@ -219,7 +219,6 @@ fn a_second_deletion_that_drops_lost_receipts_leaves_the_first_to_be_undone() {
         rig.keys("namespaces/tenant/receipts/").iter().for_each(|key| _ = rig.replace(key, None));
         rig.restart_node().await;
         assert_eq!(delete(IMPORT_KEY).await.0, 200);
-        rig.passes_gaps.set(true);
         let undelete = rig.call("POST", "/v1/namespaces/tenant/undelete", json!({}), None);
         assert_eq!((undelete.await.0, rig.rows(NAME).await), (200, rows));
     });

@@ -174,7 +174,6 @@ async fn use_and_put_back(rig: &Rig, sound: &Sound, shape: Shape, key: &str) {
 }
 
 async fn delete_and_load_again(rig: &Rig, shape: Shape) {
-    rig.passes_gaps.set(true);
     if shape == Shape::Held {
         rig.set_read_only(NAME, false).await;
     }

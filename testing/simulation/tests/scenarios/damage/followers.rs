@@ -262,8 +262,7 @@ fn a_follower_does_not_take_a_namespace_without_a_head_and_a_floor_for_absent() 
             let (fleet, (owner, other)) = (&client.fleet, create(client).await);
             client.await_index(NAME).await;
             sleep(SWEEPING_TIME).await;
-            let rig =
-                Rig { passes_gaps: false.into(), world: fleet.world.clone(), fleet: fleet.clone() };
+            let rig = Rig { world: fleet.world.clone(), fleet: fleet.clone() };
             let exact = ["heads/tenant", FLOOR].map(|key| (key, rig.replace(key, None)));
             let _deaf = fleet.world.hold_feed(other);
             fleet.follow(other, NAME, owner);

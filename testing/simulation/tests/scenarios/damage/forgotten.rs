@@ -44,10 +44,10 @@ async fn check_only_resends_are_refused(rig: &Rig, id: u64, retry_count: Option<
     for _ in 0..2 {
         for marks in [
             (Some(id), retry_count),
+            (Some(id), Some(0)),
             (Some(id), Some(1)),
             (None, Some(1)),
             (None, Some(0)),
-            (None, None),
         ] {
             assert_eq!(attempt(rig, id, marks).await, 503, "{marks:?}");
         }
@@ -55,9 +55,8 @@ async fn check_only_resends_are_refused(rig: &Rig, id: u64, retry_count: Option<
         assert_eq!(rig.rows(NAME).await, Err(404));
     }
     for id in 10..13 {
-        assert_eq!(attempt(rig, id, (Some(id), Some(0))).await, 200);
+        assert_eq!(attempt(rig, id, (None, None)).await, 200);
     }
-    assert_eq!(attempt(rig, 12, (Some(12), Some(1))).await, 200, "it has a receipt");
     sleep(deleted + ms(250_000) - rig.world.now()).await;
     assert_eq!(attempt(rig, id, (Some(id), retry_count)).await, 503);
     assert_eq!(rig.rows(NAME).await.unwrap().as_array().unwrap().len(), 3);
@@ -97,7 +96,6 @@ fn resends_are_refused_for_a_day_after_a_deletion_that_lost_their_receipts() {
                 let keys = rig.keys(&format!("namespaces/tenant{folder}"));
                 rig.replace(keys.iter().nth_back(from_last).unwrap(), replacement);
                 rig.restart_node().await;
-                rig.passes_gaps.set(folder == "/receipts/");
                 assert_eq!(rig.delete(NAME).await, 200);
                 check_only_resends_are_refused(rig, id, Some(2)).await;
             });

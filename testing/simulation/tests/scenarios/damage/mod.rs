@@ -42,8 +42,6 @@ type Rows = Result<Value, u16>;
 
 /// One node and one indexer, whose replies need not be right.
 struct Rig {
-    /// Set by the stories that lose receipts.
-    passes_gaps: std::cell::Cell<bool>,
     world: Arc<World>,
     fleet: Arc<Fleet>,
 }
@@ -73,7 +71,7 @@ fn tell_adjusted<T>(
         adjust(&mut plan);
         let fleet = Fleet::launch(&world, plan);
         fleet.settle().await;
-        story(&Rig { passes_gaps: false.into(), world, fleet }).await
+        story(&Rig { world, fleet }).await
     })
 }
 
@@ -89,44 +87,27 @@ async fn create_with_follower(client: &Client) -> (usize, usize) {
     (owner, follower)
 }
 
-/// A write under this key says that it is no resend, as an import's does.
+/// A write under this key is sent again without it if it meets a gap in the receipts, as an import's is.
 const IMPORT_KEY: &str = "load";
 
 impl Rig {
     /// Through the first node that runs. Resends for a while as long as the answer is a 503.
-    /// A repeat that is taken for a duplicate is sent again as an SDK would send it. One with no key that
-    /// meets a gap in the receipts may be sent again with a key, as if it had been deferred.
     async fn call(&self, method: &str, path: &str, body: Value, key: Option<&str>) -> (u16, Value) {
         let door = self.fleet.addresses().find(|it| self.fleet.node(*it).is_some()).unwrap();
         let (host, node) =
             (self.fleet.computer(door).unwrap().host(), self.fleet.node(door).unwrap());
-        let mut has_count = key == Some(IMPORT_KEY);
-        let mut key = key.map(String::from);
+        let mut key = key;
         for _ in 0..20 {
             let mut request = http::Request::builder().method(method).uri(path);
-            if let Some(key) = &key {
+            if let Some(key) = key {
                 request = request.header("idempotency-key", key);
-            }
-            if has_count {
-                request = request.header("x-stainless-retry-count", 0);
             }
             let body = if body.is_null() { Bytes::new() } else { body.to_string().into() };
             let (node, request) = (node.clone(), request.body(body).unwrap());
             let reply = host.spawn(async move { node.handle(request).await }).await;
-            if reply.status() == 409 && key.is_none() && !has_count {
-                // Only a key shows that a second deletion is new.
-                key = (method == "DELETE").then(|| format!("{:?}", self.world.now()));
-                has_count = true;
-                continue;
-            }
-            let says = |words| String::from_utf8_lossy(reply.body()).contains(words);
-            if self.passes_gaps.get()
-                && key.is_none()
-                && (says("To write it regardless") || says("if this one is new"))
-            {
-                (key, has_count) = (Some(format!("{:?}", self.world.now())), true);
-                continue;
-            }
+            let is_in_gap =
+                String::from_utf8_lossy(reply.body()).contains("To write it regardless");
+            key.take_if(|key| *key == IMPORT_KEY && is_in_gap);
             if reply.status() != 503 {
                 return (reply.status().as_u16(), serde_json::from_slice(reply.body()).unwrap());
             }

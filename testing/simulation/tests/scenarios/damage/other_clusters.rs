@@ -22,7 +22,6 @@ fn either_repair_works_for_another_clusters_last_entry_beside_a_lost_floor() {
             }
             if is_deleted {
                 assert_eq!(rig.delete(NAME).await, 200);
-                rig.passes_gaps.set(true);
                 rig.write(NAME, &[7], &[]).await;
                 expected = Ok(json!([{"id": 7, "tenant": NAME}]));
                 sleep(SWEEPING_TIME).await;

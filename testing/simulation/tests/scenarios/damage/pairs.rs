@@ -408,7 +408,6 @@ impl Story<'_> {
 
     async fn repair_by_deleting(&mut self, harmed: &[Harmed]) {
         let rig = self.rig;
-        rig.passes_gaps.set(self.case.harms(Target::Receipts));
         harmed.iter().filter(|it| !it.key.contains(NAME)).for_each(|it| self.put_back(it));
         if self.case.harms(Target::Head) {
             rig.kill_all_and_let_requests_land().await;

@@ -18,7 +18,6 @@ const HARMS: [Harm; 3] = [Harm::OldHead, Harm::DeletedHead, Harm::NoTrace];
 fn after(harm: Harm, is_stopped: bool, story: impl AsyncFnOnce(&Rig)) {
     let adjust = |plan: &mut Plan| plan.settings.idle_release = ms(30_000);
     let told = tell_adjusted(0, &Objects::new(), adjust, async |rig| {
-        rig.passes_gaps.set(true);
         rig.write(NAME, &[1, 2, 3], &[]).await;
         rig.index(NAME).await;
         if harm == Harm::DeletedHead {

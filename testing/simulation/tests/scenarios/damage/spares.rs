@@ -7,8 +7,7 @@ use crate::copies::{KEY, Stalled, adjust, choose_destination, copy, segments};
 fn verify_names_a_lost_segment_that_only_an_unfinished_copy_needs() {
     tell(adjust, async |client| {
         let fleet = &client.fleet;
-        let rig =
-            Rig { passes_gaps: false.into(), world: fleet.world.clone(), fleet: fleet.clone() };
+        let rig = Rig { world: fleet.world.clone(), fleet: fleet.clone() };
         let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
         let key = segments(client, NAME).remove(0);
         client.perform(NAME, Operation::Delete).await;
@@ -41,11 +40,7 @@ fn verify_names_a_lost_segment_of_the_past_and_undoing_fails_without_it() {
     tell(
         |_| {},
         async |client| {
-            let rig = Rig {
-                passes_gaps: false.into(),
-                world: client.fleet.world.clone(),
-                fleet: client.fleet.clone(),
-            };
+            let rig = Rig { world: client.fleet.world.clone(), fleet: client.fleet.clone() };
             create(client).await;
             client.await_index(NAME).await;
             let key = segments(client, NAME).remove(0);
@@ -66,8 +61,7 @@ fn verify_names_a_lost_segment_of_the_past_and_undoing_fails_without_it() {
 fn verify_names_every_other_damage_to_a_spare_and_passes_a_sound_one() {
     tell(adjust, async |client| {
         let fleet = &client.fleet;
-        let rig =
-            Rig { passes_gaps: false.into(), world: fleet.world.clone(), fleet: fleet.clone() };
+        let rig = Rig { world: fleet.world.clone(), fleet: fleet.clone() };
         create(client).await;
         client.await_index(NAME).await;
         let _unfolded = fleet.world.hold_log_reads(INDEXER);
