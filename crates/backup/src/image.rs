@@ -43,7 +43,7 @@ impl Stored for Image {
 
     /// Its segments and entries may use any of them. The last release must still be able to restore it.
     fn required_features(&self) -> Vec<Feature> {
-        features::ALL.iter().copied().filter(|it| *it != features::FORMAT_8).collect()
+        features::BASELINE.into()
     }
 }
 

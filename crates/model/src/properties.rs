@@ -18,10 +18,10 @@ pub struct Properties {
     /// For how long its past is kept, if that was set for it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retention: Option<Duration>,
-    /// Whether it was made as a [hold](Self::is_hold), and has not been lifted since. It needs `format-7`.
+    /// Whether it was made as a [hold](Self::is_hold), and has not been lifted since.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub made_as_hold: bool,
-    /// While its last change has this commit stamp, it has just the rows of a hold. It needs `format-7`.
+    /// While its last change has this commit stamp, it has just the rows of a hold.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub held_stamp: Option<i64>,
 }
@@ -114,11 +114,6 @@ impl Properties {
     pub fn marked(&self, stamps: RangeInclusive<i64>) -> Self {
         let held_stamp = Some(*stamps.end()).filter(|_| self.has_held_rows(stamps));
         Self { held_stamp, ..self.clone() }
-    }
-
-    /// Without the marks of a hold, unless the cluster `marks_holds`.
-    pub fn storable(self, marks_holds: bool) -> Self {
-        if marks_holds { self } else { Self { made_as_hold: false, held_stamp: None, ..self } }
     }
 
     /// Locks or lifts a namespace whose last change has this commit `stamp`.

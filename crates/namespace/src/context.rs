@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use freshet_bucket::Bucket;
 use freshet_cache::Cache;
-use freshet_cluster::{Cluster, FORMAT_6};
+use freshet_cluster::Cluster;
 use freshet_governor::{Governor, Pool};
 use freshet_host::{Host, Instant};
-use freshet_model::{Error, refuse};
+use freshet_model::Error;
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::receipts::bundles::Bundles;
 use freshet_storage::retention::kept_versions::VersionWatch;
@@ -124,15 +124,6 @@ impl Context {
             bundles: Bundles::default(),
             versions: VersionWatch::default(),
         }
-    }
-
-    /// Refuses a request that needs `what`, until no member can be of an older build.
-    pub(crate) fn check_format_6_is_on(&self, what: &str) -> Result<(), Error> {
-        if !self.cluster.view().roster.is_on(FORMAT_6) {
-            let name = FORMAT_6.name;
-            refuse!("{what} needs a feature that is off: run `freshet features --enable {name}`");
-        }
-        Ok(())
     }
 
     /// The time, for a router that is to probe a client's connection.

@@ -56,7 +56,6 @@ pub use owner::fence::floor_keeper::FirstFloor;
 pub use owner::leaving::Leaving;
 pub use owner::part::Part;
 pub use owner::renewals::MAX_READER_SILENCE;
-pub use owner::retention::check_undo_is_on;
 pub use owner::tenure::Tenure;
 pub use owner::write::FirstBinding;
 pub use parts::holder::{

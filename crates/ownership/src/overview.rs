@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_bucket::Bucket;
-use freshet_cluster::{FORMAT_6, Incarnation};
+use freshet_cluster::Incarnation;
 use freshet_host::Host;
 use freshet_model::{Error, Name, Overview};
 use freshet_storage::errors::missing;
@@ -93,7 +93,7 @@ async fn ask_owner(
     if view.me == Some(owner) {
         return sizes_here(registry, &names);
     }
-    if view.member(owner).is_none() || !view.roster.all_have(FORMAT_6) {
+    if view.member(owner).is_none() {
         return Vec::new();
     }
     let asked = peer::ask(context, owner, Message::Sizes(names));

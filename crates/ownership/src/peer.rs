@@ -66,7 +66,7 @@ pub(crate) enum Message {
     StandBy(Vec<StandbyCopy>),
     /// Release this deleted namespace, so that it can be restored from a backup.
     Release(Name),
-    /// Keep nothing for this copy, which has been refused. It needs `format-7`.
+    /// Keep nothing for this copy, which has been refused.
     ForgetCopy { name: Name, may_claim: bool, copy: CopyId },
 }
 

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_api as api;
-use freshet_cluster::FORMAT_7;
 use freshet_governor::Tenant;
 use freshet_model::{CopyRequest, Error};
 use freshet_storage::errors::unavailable;
@@ -96,11 +95,6 @@ impl BackgroundCopies {
     /// Refuses at once what no owner would accept.
     fn parse(&self, request: &Request) -> Result<CopyRequest, Reply> {
         let owner = &self.router.owner;
-        if !owner.cluster.view().roster.all_have(FORMAT_7) {
-            return Err(
-                unavailable("no copy runs in the background until every node is upgraded").into()
-            );
-        }
         if request.body.len() > MAX_CARRIED_BYTES {
             let reason = format!("a request to start a copy may have {MAX_CARRIED_BYTES} bytes");
             return Err(Error::TooLarge(reason).into());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster, Rpc, Service, Wire};
+use freshet_cluster::{Incarnation, Member, Rpc, Service, Wire};
 use freshet_model::{CopyRequest, Error, Name};
 use freshet_namespace::{Failure, PartCall, Probes, QueryText};
 use freshet_storage::receipts::RequestHash;
@@ -148,13 +148,7 @@ pub(crate) struct Attempt {
 #[allow(clippy::large_enum_variant, reason = "nearly all are requests, which a box would slow")]
 pub(crate) enum Message {
     /// Answered with an [`Outcome`].
-    Request {
-        request: Request,
-        attempt: Attempt,
-        /// How a router without `format-5` asks for a detour, while a cluster is being upgraded.
-        #[serde(default, skip_serializing)]
-        onward: Option<Incarnation>,
-    },
+    Request { request: Request, attempt: Attempt },
     /// Answered with nothing.
     Probe,
     /// Answered with the node's report for the cluster's status.
@@ -258,18 +252,6 @@ pub(crate) enum Outcome {
     NotAReplica,
     /// The query's segments were collected while it ran, so it deserves the time to begin again.
     SnapshotLost,
-}
-
-impl Outcome {
-    /// The nearest outcome that every member of `roster` can read.
-    pub(crate) fn readable_by(self, roster: &Roster) -> Self {
-        match self {
-            Self::SnapshotLost if !roster.all_have(FORMAT_5) => {
-                Self::Unavailable(Error::SnapshotLost.to_string())
-            }
-            outcome => outcome,
-        }
-    }
 }
 
 impl From<Error> for Outcome {

@@ -55,7 +55,7 @@ impl Callee for IndexerNode {
         }
         match service {
             Service::Cluster => Some(self.cluster.handle(body).await),
-            Service::Job => Some(self.indexer.handle(body, &self.cluster.view().roster).await),
+            Service::Job => Some(self.indexer.handle(body).await),
             Service::Echo => Some(body),
             Service::Forward | Service::Namespace => None,
         }

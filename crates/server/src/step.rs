@@ -1,4 +1,4 @@
-//! What a coordinator and its parts say to each other. They need `format-6`.
+//! What a coordinator and its parts say to each other.
 
 use std::sync::Arc;
 

@@ -10,10 +10,9 @@ use std::hint::black_box;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use freshet_cluster::{Incarnation, Roster, RosterVersion};
+use freshet_cluster::{Incarnation, RosterVersion};
 use freshet_format::{BlockRef, ObjectId, encoding, envelope};
 use freshet_model::{AttributeId, Changes, Document, Id, Scalar, ScalarType, Value, Vector};
-use freshet_storage::features;
 use freshet_storage::head::Head;
 use freshet_storage::log::{Entry, Record};
 use freshet_storage::position::{Epoch, Position, Slot};
@@ -200,12 +199,9 @@ fn entries(title: &str, changes: Changes) {
         old_checksum: None,
     };
     let record = Record::Entry(entry);
-    let mut roster: Roster =
-        envelope::decode(include_bytes!("../../cluster/fixtures/roster.bin")).unwrap();
-    roster.features.insert(features::COMPRESSED_LOG.name.into());
     let decode = |bytes: &[u8]| Record::decode(bytes, POSITION).unwrap();
     row("as stored", || record.encode(), decode);
-    row("as stored, compressed-log on", || record.encode_for(&roster), decode);
+    row("as stored, compressed-log on", || record.encode_compactly(), decode);
 }
 
 fn main() {

@@ -68,29 +68,16 @@ fn end_reservation(head: &mut Head) {
 
 /// Gives the head the `restored` namespace, whose segments are in place and cover its whole log.
 ///
-/// It begins a new `life`. A cluster without `format-7` cannot store that, so there it gets a new `created_at` instead.
-pub(super) fn fill(
-    head: &mut Head,
-    restored: &Image,
-    image: ObjectId,
-    life: Option<LifeId>,
-    now: i64,
-) {
+/// It begins a new `life`.
+pub(super) fn fill(head: &mut Head, restored: &Image, image: ObjectId, life: LifeId, now: i64) {
     end_reservation(head);
     // Commit stamps go on from those of the name in this cluster, and from those of the backup.
     let stamp = now.max(head.stamp().max(restored.contents.updated_at).saturating_add(1));
-    let marked = restored.properties.marked(restored.contents.stamps());
-    let (created_at, updated_at) = match life {
-        Some(_) => (restored.contents.created_at, stamp),
-        // Equal stamps would make a branch that was written pass for a hold.
-        None => (stamp, stamp.saturating_add(marked.held_stamp.is_none().into())),
-    };
-    let properties = marked.storable(life.is_some());
+    let properties = restored.properties.marked(restored.contents.stamps());
     head.fill(Filling {
         contents: Contents {
-            created_at,
-            updated_at,
-            given_life: life,
+            updated_at: stamp,
+            given_life: Some(life),
             ..restored.contents.clone()
         },
         properties,

@@ -17,7 +17,7 @@ use freshet_storage::paths::RESTORES;
 use serde::{Deserialize, Serialize};
 
 use super::intent::{Resumed, check_rekeys};
-use super::{NEEDED_FEATURES, Restored, Restorer};
+use super::{Restored, Restorer};
 use crate::catalog::{Line, Selection};
 use crate::image::digest;
 use crate::readers::{self, LIFETIME};
@@ -84,7 +84,7 @@ impl Job {
     pub async fn begin(restorer: &Restorer<'_>, request: Request) -> Result<Self, Error> {
         let (Restorer { archive, bucket, .. }, Request { at, selection, new_name }) =
             (restorer, request);
-        restorer.check_features(NEEDED_FEATURES).await?;
+        restorer.check_features().await?;
         let mut asked = Vec::new();
         let identity = (archive.bucket.location(), &selection.names, &selection.prefix, &new_name);
         freshet_format::encoding::write(&identity, &[], &mut asked);

@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use freshet_bucket::{Bucket, Doubt, Swapped};
 use freshet_cluster::{Transport, read_roster};
-use freshet_format::{Feature, ObjectId};
+use freshet_format::ObjectId;
 use freshet_model::{Changes, Error, LifeId, Name, Properties, refuse};
 use freshet_ownership::ask_for_release;
 use freshet_storage::canary::fingerprint;
 use freshet_storage::errors::unavailable;
-use freshet_storage::features::{FORMAT_5, FORMAT_6, FORMAT_7};
+use freshet_storage::features::BASELINE;
 use freshet_storage::head::restores::Restore;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::current_head::note_used;
@@ -46,8 +46,6 @@ const RELEASE_LIMIT: Duration = Duration::from_secs(20);
 
 /// A sweep visits a restored namespace after this time, or sooner if its rows are to be purged sooner.
 const VISIT_AFTER: Duration = Duration::from_secs(3600);
-
-const NEEDED_FEATURES: &[Feature] = &[FORMAT_5, FORMAT_6];
 
 /// How the restoring of one namespace ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,7 +117,7 @@ impl Restorer<'_> {
         lines: &[(Name, Line)],
         rename: impl Fn(&Name) -> Name,
     ) -> Result<Vec<Result<Restored, Error>>, Error> {
-        self.check_features(NEEDED_FEATURES).await?;
+        self.check_features().await?;
         let keys = &TriedKeys::default();
         let newest_backup = self.archive.time_at(None).await?;
         let restore = |name, image| {
@@ -135,9 +133,10 @@ impl Restorer<'_> {
         Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 
-    async fn check_features(&self, needed: &[Feature]) -> Result<(), Error> {
+    /// A cluster that no process of this build has joined may be unable to read what is restored.
+    async fn check_features(&self) -> Result<(), Error> {
         let (roster, _) = read_roster(self.bucket).await.map_err(unavailable)?;
-        if let Some(feature) = needed.iter().find(|it| !roster.is_on(**it)) {
+        if let Some(feature) = BASELINE.iter().rfind(|it| !roster.is_on(**it)) {
             refuse!("first run `freshet features --enable {}`", feature.name);
         }
         Ok(())
@@ -155,11 +154,6 @@ impl Restorer<'_> {
         // Read first, so that an image which cannot be restored leaves no trace.
         let folder = &Folder::list(&archive.bucket, from).await?;
         let mut image = archive.image(from, folder, id).await?;
-        if image.properties.is_hold(image.contents.stamps()) && image.properties.branching.is_none()
-        {
-            // Without its mark, queries by prefix would search it for ever.
-            self.check_features(&[FORMAT_7]).await?;
-        }
         let schema = Arc::make_mut(&mut image.contents.schema);
         schema.encryption = rekey(self.rekeys, &schema.encryption);
         let doubt = Doubt::default();
@@ -196,14 +190,13 @@ impl Restorer<'_> {
                 put_marker(host, bucket, name, epoch).await?;
             }
             self.remind(name, epoch, wait_ms, due).await?;
-            let (roster, _) = read_roster(bucket).await.map_err(unavailable)?;
-            let life = roster.is_on(FORMAT_7).then(|| LifeId(host.random()));
+            let life = LifeId(host.random());
             let fill = |head: &mut Head| {
                 if head.restore_points.reserved_epoch() != Some(epoch) {
                     return Err(unavailable("its upload was purged, or took too long"));
                 }
                 head::fill(head, &restored, id, life, bucket.time_of_day());
-                head.restores.add(Restore { stamp: life.and(Some(head.stamp())), ..record });
+                head.restores.add(Restore { stamp: Some(head.stamp()), ..record });
                 Ok(())
             };
             (head, outcome) = (self.change_if_free(name, restore, fill).await?, Restored::Now);

@@ -38,7 +38,7 @@ use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::SponsorCall;
 use self::tally::Tally;
 use crate::roster::Change;
-use crate::{FORMAT_5, Incarnation, RosterVersion, Sponsorship, View};
+use crate::{Incarnation, RosterVersion, Sponsorship, View};
 
 /// A process neither gives nor counts a yes unless a read of the roster this recent has shown it. So
 /// whatever keeps the roster from proving anything, such as an outage, soon stops roll calls too.
@@ -133,7 +133,7 @@ impl Freshness {
             // A new incarnation has owned nothing, so it has no successor, and needs no clearance yet.
             (self.me, self.shown, self.cleared) = (view.me, None, Some(sent));
             self.tally = Tally::default();
-            if self.wishes.count(now) > 0 && view.roster.is_on(FORMAT_5) {
+            if self.wishes.count(now) > 0 {
                 self.sponsored_by = now + FIRST_SPONSORS_WITHIN;
             }
         }
@@ -324,9 +324,6 @@ impl Freshness {
     /// What the roster should say of sponsors. From here on, these changes count as sent.
     pub(crate) fn propose(&mut self, view: &View, now: Instant) -> Vec<Change> {
         let roster = &view.roster;
-        if !roster.is_on(FORMAT_5) {
-            return Vec::new();
-        }
         // A process that leaves may be chosen as a sponsor before its swap lands.
         let has_ended = |it: &&Incarnation| match view.me == Some(**it) {
             true => self.has_ended,

@@ -20,7 +20,7 @@ use super::detector::{Health, Liveness, WITNESSES, Watch};
 use super::link::{Bridge, Link, SAMPLE_INTERVAL};
 use super::self_check::{Signs, Vitals};
 use super::witnessed::Witnessed;
-use crate::{FORMAT_5, Incarnation, Role, View};
+use crate::{Incarnation, Role, View};
 
 const WATCHED: usize = 2;
 /// Each suspect widens the watch, since those that it watched may have failed with it.
@@ -172,7 +172,6 @@ impl PeerTable {
     /// Those that are due. `random` picks the witnesses.
     pub(crate) fn take_pings(&mut self, view: &View, health: Health, random: u64) -> Vec<Ping> {
         let (now, neighbours) = (health.now, self.neighbours(view, health));
-        let may_be_large = view.roster.all_have(FORMAT_5);
         let (mut pings, mut accused) = (Vec::new(), Vec::new());
         for (&incarnation, peer) in &mut self.peers {
             let is_suspect = peer.liveness.is_suspect(health);
@@ -190,7 +189,7 @@ impl PeerTable {
                 let samples_link = peer.link.take_sample(now);
                 pings.push(Ping::Direct { peer: incarnation, is_watched, samples_link });
             }
-            if is_watched && may_be_large && now >= peer.next_large_ping {
+            if is_watched && now >= peer.next_large_ping {
                 peer.next_large_ping = now + LARGE_PING_INTERVAL;
                 pings.push(Ping::Large(incarnation));
             }
@@ -253,8 +252,7 @@ impl PeerTable {
             Bridge::Unknown => None,
         };
         let is_fit = |it: &Incarnation| {
-            let reads_detours = view.member(*it).is_some_and(|it| view.roster.has(it, FORMAT_5));
-            reads_detours && can_bridge(view, *it, peer) && !self.is_link_bad(*it)
+            view.member(*it).is_some() && can_bridge(view, *it, peer) && !self.is_link_bad(*it)
         };
         let third = known.into_iter().chain(self.others(peer, random())).find(is_fit)?;
         self.update(third, |third| third.link.is_used = true);

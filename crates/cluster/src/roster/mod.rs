@@ -17,37 +17,7 @@ use freshet_format::{Damaged, DecodeError, Feature, Unknown};
 use freshet_host::Host;
 use serde::{Deserialize, Serialize};
 
-/// Floors, named log entries and the other forms that `2dae3d4` would misread. A build that has it
-/// writes them unconditionally, so it joins only where it is on, and turns it on by itself.
-pub const CORRECTIONS: Feature = Feature {
-    name: "corrections-1",
-    summary: "Keeps out builds that would misread newer objects. This build needs it on.",
-};
-
-/// The stored forms and messages that a build with only [`CORRECTIONS`] would misread. None of
-/// them is written until this is on, so such a cluster can be upgraded one process at a time.
-pub const FORMAT_5: Feature = Feature {
-    name: "format-5",
-    summary: "Allows sponsors, and the newer forms of indexes, receipts and messages.",
-};
-
-/// The same for a build whose newest feature is [`FORMAT_5`].
-pub const FORMAT_6: Feature = Feature {
-    name: "format-6",
-    summary: "Allows two copies of each log entry, and the newer forms of heads and messages.",
-};
-
-/// The same for a build whose newest feature is [`FORMAT_6`].
-pub const FORMAT_7: Feature = Feature {
-    name: "format-7",
-    summary: "Allows the newer records of copies, restores and kept pasts.",
-};
-
-/// The same for a build whose newest feature is [`FORMAT_7`].
-pub const FORMAT_8: Feature = Feature {
-    name: "format-8",
-    summary: "Allows the stored forms and messages that are new in this release.",
-};
+use self::features::{CORRECTIONS, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8};
 
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{FORMAT_5, Incarnation, Member, Roster, Sponsorship};
+use crate::{Incarnation, Member, Roster, Sponsorship};
 
 /// How many nodes one process answers for. Otherwise all would choose the only process of a new zone.
 pub(crate) const MAX_SPONSORED: usize = 16;
@@ -47,7 +47,7 @@ impl Roster {
         let are_in = next.sponsors.iter().chain([&next.node]).all(|it| self.member(*it).is_some());
         let sponsored = self.sponsored_beside(next.node);
         let has_room = |it| sponsored.get(it).is_none_or(|count| *count < MAX_SPONSORED);
-        if is_next && are_in && next.sponsors.iter().all(has_room) && self.is_on(FORMAT_5) {
+        if is_next && are_in && next.sponsors.iter().all(has_room) {
             self.sponsorships.retain(|it| it.node != next.node);
             self.sponsorships.push(next.clone());
         }

@@ -157,28 +157,6 @@ impl WriteRequest {
         Ok(Some(batch))
     }
 
-    /// Settles the schema of a namespace's first `batch`, for a cluster that cannot yet store an unsettled
-    /// one. Refuses if the client plainly expects its first rows to say more.
-    pub fn settle_at_once(&self, batch: &mut Batch) -> Result<(), Error> {
-        if !batch.schema.unsettled {
-            return Ok(());
-        }
-        Arc::make_mut(&mut batch.schema).settle()?;
-        let Self(operations) = self;
-        let has_idle_metric = operations.metric.is_some() && batch.schema.vectors.is_empty();
-        let is_lost =
-            |it: &Declaration| it.is_vector() && batch.schema.vector_named(&it.name).is_none();
-        if has_idle_metric && operations.create_namespace.is_none()
-            || operations.declarations().any(is_lost)
-        {
-            refuse!(
-                "creating a namespace with no rows needs the type of its vector in `schema`: declare \
-                 it, or send the schema with the first rows"
-            );
-        }
-        Ok(())
-    }
-
     /// Zero rows for each kind of operation that the request uses, and `None` for the others.
     pub fn empty_outcome(&self) -> WriteOutcome {
         let Operations { upserts, patches, deletes, patch_by_filter, delete_by_filter, .. } =

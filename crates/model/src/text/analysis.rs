@@ -80,11 +80,6 @@ impl Analysis {
         }
     }
 
-    /// Whether a text can have several tokens at one position.
-    pub fn has_readings(&self) -> bool {
-        self.tokenizer == Tokenizer::Legal || self.folds_both_ways()
-    }
-
     /// Whether a word's accents can change its stem or make it a stop word, though they are to be
     /// ignored. It then has a second token, which is that of the word without them.
     pub(super) fn folds_both_ways(&self) -> bool {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use freshet_cluster::{FORMAT_5, Incarnation};
+use freshet_cluster::Incarnation;
 use freshet_host::{Host, Instant, Task};
 use freshet_model::{Error, Name};
 use freshet_storage::errors::unavailable;
@@ -92,8 +92,7 @@ impl Questions {
         let context = self.knowledge.replica.context();
         let view = context.cluster.view();
         let is_peer = |it: &Incarnation| view.member(*it).is_some() && view.me != Some(*it);
-        let owner =
-            self.knowledge.owner().filter(is_peer).filter(|_| view.roster.all_have(FORMAT_5));
+        let owner = self.knowledge.owner().filter(is_peer);
         let mut joint = self.joint.lock();
         if joint.as_ref().map(|joint| joint.owner) != owner {
             *joint = owner.map(|owner| self.find_or_start(owner));

@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use freshet_cluster::{FORMAT_6, read_roster};
 use freshet_host::Instant;
 use freshet_model::Error;
 use freshet_storage::errors::unavailable;
@@ -21,13 +20,8 @@ use crate::owner::overdue;
 use crate::owner::retention::{period, slack};
 use crate::owner::tenure::Tenure;
 
-/// How long a deletion waits for this node to learn of a feature that is on.
-const FEATURE_LIMIT: Duration = Duration::from_secs(10);
-
 /// How long it waits to see whether its log is still its own.
 const LOG_CHECK_LIMIT: Duration = Duration::from_secs(2);
-
-const COPY_POLL: Duration = Duration::from_millis(200);
 
 /// No deletion that takes less is dated anew.
 pub(crate) const SLOW_DELETION: Duration = Duration::from_secs(1);
@@ -44,8 +38,6 @@ pub(crate) async fn prepare(tenure: &Tenure, deadline: Instant) -> Result<(), Er
 }
 
 async fn prepare_point(tenure: &Tenure) -> Result<(), Error> {
-    learn_whether_undo_is_on(&tenure.context).await?;
-    outlast_copies_in_an_upgrade(tenure).await;
     let head = tenure.saved_head().await.head;
     if period(&tenure.context, &head, true).is_none() {
         return Ok(());
@@ -57,33 +49,6 @@ async fn prepare_point(tenure: &Tenure) -> Result<(), Error> {
         overdue::before_deletion(tenure, &head).await;
     }
     Ok(())
-}
-
-/// An owner without `format-6` would collect the restore point from which an unfinished copy could begin again.
-async fn outlast_copies_in_an_upgrade(tenure: &Tenure) {
-    let Context { host, cluster, .. } = &*tenure.context;
-    while !cluster.view().roster.all_have(FORMAT_6)
-        && !tenure.saved_head().await.head.copies.is_empty()
-    {
-        host.sleep(COPY_POLL).await;
-    }
-}
-
-/// The operator may have been told that it is, while this node has yet to read the roster again.
-async fn learn_whether_undo_is_on(
-    Context { host, bucket, cluster, .. }: &Context,
-) -> Result<(), Error> {
-    if cluster.view().roster.is_on(FORMAT_6)
-        || !read_roster(bucket).await.map_err(unavailable)?.0.is_on(FORMAT_6)
-    {
-        return Ok(());
-    }
-    let mut views = cluster.watch();
-    let learnt = async { views.wait_for(|view| view.roster.is_on(FORMAT_6)).await.is_ok() };
-    match host.timeout(FEATURE_LIMIT, learnt).await {
-        Ok(true) => Ok(()),
-        _ => Err(unavailable("a feature is being turned on")),
-    }
 }
 
 /// A restore point needs only the places of the entries, and the claim has sealed those.

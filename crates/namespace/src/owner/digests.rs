@@ -8,7 +8,6 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_cluster::FORMAT_7;
 use freshet_format::{Block, ObjectId};
 use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Instant, Lane};
@@ -45,8 +44,7 @@ pub(crate) type Earlier = Result<Option<Effect>, Error>;
 impl Tenure {
     /// Takes over the dropping of those `expired` objects that are `undigested`.
     pub(crate) fn digest_first(&self, expired: &mut Vec<ObjectId>, undigested: &[ReceiptsInfo]) {
-        let is_on = || self.context.cluster.view().roster.is_on(FORMAT_7);
-        let must_wait = |id: &mut ObjectId| undigested.iter().any(|it| it.object == *id) && is_on();
+        let must_wait = |id: &mut ObjectId| undigested.iter().any(|it| it.object == *id);
         let awaited = Vec::from_iter(expired.extract_if(.., must_wait));
         self.digesting.awaited.send_if_modified(|it| std::mem::replace(it, awaited) != *it);
     }

@@ -207,9 +207,6 @@ impl Owner {
         update: MetadataUpdate,
         status: PinningStatus,
     ) -> Result<Metadata, Failure> {
-        if update.retention.is_some() {
-            retention::check_undo_is_on(&self.tenure.context, "`retention_seconds`")?;
-        }
         let describe_after = |MetadataUpdate { pinned_replicas, read_only, retention }| async move {
             let mut metadata = self.metadata_for_update(call).await?;
             let replicas = pinned_replicas.map_or(self.tenure.pinned_replicas(), usize::from);
@@ -409,11 +406,10 @@ impl Owner {
 
     /// The same, though it be refused.
     pub async fn any_copy_id(&self, request: &CopyRequest, identity: Identity) -> CopyId {
-        let Tenure { context, name, head, .. } = &*self.tenure;
-        let generation = renewals::copy_generation(context, &head.lock().await.head);
+        let Tenure { name, head, .. } = &*self.tenure;
+        let generation = head.lock().await.head.last_copy.unwrap_or_default();
         let key = identity.stored_key();
-        let goes_by_request = key.is_none() && renewals::counts_copies(context);
-        let request = goes_by_request.then(|| CopyId::checksum(request));
+        let request = key.is_none().then(|| CopyId::checksum(request));
         CopyId { destination: name.clone(), generation, key, request }
     }
 
@@ -532,10 +528,9 @@ impl Owner {
         let Ok(saved) = self.tenure.head.try_lock() else { return false };
         let now = self.tenure.context.host.wall_time();
         let can_wait = |due: Option<i64>| due.is_none_or(|due| due > now);
-        let (limit_bytes, is_upgraded) =
-            (index::merge_limit_bytes(&self.tenure), index::is_upgraded(&self.tenure));
+        let limit_bytes = index::merge_limit_bytes(&self.tenure);
         let look = |state: &State| {
-            let is_merged = |snapshot| index::is_merged(snapshot, limit_bytes, is_upgraded);
+            let is_merged = |snapshot| index::is_merged(snapshot, limit_bytes);
             state.tail.is_empty() && state.documents.snapshot().is_none_or(is_merged)
         };
         self.tenure.purge_due(&saved.head).is_ok_and(can_wait)

@@ -4,25 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_storage::age::Age;
-use freshet_storage::features::FORMAT_7;
-use freshet_storage::head::{Generation, Head};
 use freshet_storage::retention::copies::{Copies, CopyId};
 use parking_lot::Mutex;
 
-use crate::context::Context;
-
 /// A copy that has been silent for this long has stopped reading, and delays no purge any more.
 pub const MAX_READER_SILENCE: Duration = Duration::from_secs(15);
-
-/// Whether heads note their [`last_copy`](Head::last_copy). An earlier build would leave it as it was.
-pub(crate) fn counts_copies(context: &Context) -> bool {
-    context.cluster.view().roster.is_on(FORMAT_7)
-}
-
-/// The generation in the [`CopyId`] of a copy into the namespace that has this `head`.
-pub(crate) fn copy_generation(context: &Context, head: &Head) -> Generation {
-    if counts_copies(context) { head.last_copy.unwrap_or_default() } else { head.generation }
-}
 
 /// One owner's table of them.
 pub(crate) struct Renewals {

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_model::{Error, Properties, ScalarType, Schema};
-use freshet_storage::features::{FORMAT_6, FORMAT_7};
 use freshet_storage::head::past::{Past, Positions, UNDATED};
 use freshet_storage::head::restore_points::{RestorePoint, Retained, SPANS_PER_RETENTION};
 use freshet_storage::head::{Contents, Head};
@@ -28,11 +27,6 @@ const MIN_ENTRY_BYTES: u64 = 64 << 10;
 /// Without a retention, the slack must come out of the minute that every deadline has to spare.
 const MAX_DEFAULT_SLACK: Duration = Duration::from_secs(5);
 
-/// Refuses a request that needs `what`, while a member may come that would collect what it relies on.
-pub fn check_undo_is_on(context: &Context, what: &str) -> Result<(), Error> {
-    context.check_format_6_is_on(what)
-}
-
 /// The retention that was set for a namespace with these `properties`, or else for all.
 pub(crate) fn chosen_period(context: &Context, properties: &Properties) -> Option<Duration> {
     properties.retention.or(context.settings.retention)
@@ -43,8 +37,7 @@ pub(crate) fn period(context: &Context, head: &Head, is_deletion: bool) -> Optio
     let is_purging = head.purging.request.is_some() && !is_deletion;
     let by_default = || is_deletion.then(|| context.settings.time_to_undelete());
     let period = chosen_period(context, &head.properties).or_else(by_default)?;
-    let is_on = context.cluster.view().roster.is_on(FORMAT_6);
-    (is_on && !is_purging && !period.is_zero()).then_some(period)
+    (!is_purging && !period.is_zero()).then_some(period)
 }
 
 /// What is added to a deletion's `period`, since it is dated before it is saved and acknowledged. Its point never
@@ -93,9 +86,7 @@ fn unloaded_past(tenure: &Tenure, head: &Head, stamp: i64) -> Option<Past> {
     // If only its log says that it exists, the first entry brings the schema and the date.
     let created = || {
         let schema = Schema::new(ScalarType::Uint, Vec::new(), Vec::new());
-        let has_date = head.is_new()
-            && log.iter().next().is_some()
-            && tenure.context.cluster.view().roster.is_on(FORMAT_7);
+        let has_date = head.is_new() && log.iter().next().is_some();
         Contents::created(schema.into(), if has_date { UNDATED } else { stamp.saturating_sub(1) })
     };
     Some(past_with(head, head.contents.clone().unwrap_or_else(created), log))

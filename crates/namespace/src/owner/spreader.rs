@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use freshet_cache::Holder;
-use freshet_cluster::{Ack, FORMAT_6, Incarnation, Role, View};
+use freshet_cluster::{Ack, Incarnation, Role, View};
 use freshet_host::Instant;
 use freshet_search::{Segment, SegmentInfo};
 use futures::future::join_all;
@@ -148,7 +148,7 @@ impl Spreader {
 
 fn can_spread(view: &View) -> bool {
     let mut nodes = view.roster.members.iter().filter(|it| it.role == Role::Node && it.weight > 0);
-    nodes.nth(1).is_some() && view.roster.all_have(FORMAT_6)
+    nodes.nth(1).is_some()
 }
 
 /// Whether they are too much for this node, and there are others to share them.
@@ -257,7 +257,7 @@ impl Rounds {
         };
         let nodes = view.roster.members.iter().filter(|it| it.role == Role::Node);
         let peers = nodes.map(|it| it.incarnation).filter(|it| *it != self.owner);
-        let calls = Vec::from_iter(peers.filter(|_| view.roster.all_have(FORMAT_6)).map(ask));
+        let calls = Vec::from_iter(peers.map(ask));
         self.reports.extend(join_all(calls).await.into_iter().flatten());
         self.reports.retain(|_, (_, heard)| asked <= *heard + MAX_SILENCE);
         self.running.sent.send_replace(layout);

@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_bucket::Swapped;
-use freshet_cluster::{FORMAT_6, FORMAT_7, Incarnation};
+use freshet_cluster::Incarnation;
 use freshet_host::{Instant, Share};
 use freshet_model::{Encryption, Error, Name};
 use freshet_storage::age::{Age, AgeClock};
@@ -333,9 +333,6 @@ impl Tenure {
             effort_hint: None,
             ..saved.head.revised(self.context.host.random())
         };
-        if self.context.cluster.view().roster.is_on(FORMAT_6) {
-            head.begin_mirroring();
-        }
         if self.inherited_end.is_some() {
             head.record_ends_before(self.epoch);
         }
@@ -372,7 +369,6 @@ impl Tenure {
             self.floor
                 .note_head(&head, head.change_since(&saved.head).filter(|_| !is_shown_already));
         }
-        self.fence.note_head(&head);
         self.digesting.note_head(&head);
         self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
         *self.purge_within.lock() = head.purging.within;
@@ -386,11 +382,8 @@ impl Tenure {
         self.replica.read(|state| state.documents.encryption())
     }
 
-    /// Fails unless rows can be stored under `encryption`. An indexer of an older build would ignore a key.
+    /// Fails unless rows can be stored under `encryption`.
     pub(crate) async fn check_may_encrypt(&self, encryption: &Encryption) -> Result<(), Error> {
-        if encryption.is_some() {
-            self.context.check_format_6_is_on("a customer-managed key")?;
-        }
         self.context.keys.check_writable(&self.name, encryption).await
     }
 
@@ -444,9 +437,7 @@ impl Tenure {
 /// The age takes in the time for which this node has known the head's receipts, so that no restart loses that.
 fn inherit_age(context: &Context, head: &mut Head, state: &State, now: Instant) -> (Age, Instant) {
     let saved = state.tail_receipts().map(|receipt| receipt.issued).fold(head.age, Ord::max);
-    if context.cluster.view().roster.is_on(FORMAT_7) {
-        head.skip_to_age(saved);
-    }
+    head.skip_to_age(saved);
     let known = context.inherited_receipts.clock(head, AgeClock::resume(saved, now));
     // Whatever else is dated by the age may be newer than those receipts, and would end early.
     let dates_only_receipts = state.documents.existing().is_ok()

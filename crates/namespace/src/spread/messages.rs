@@ -1,4 +1,4 @@
-//! What replicas and holders say to each other. All of it needs `format-6`.
+//! What replicas and holders say to each other.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::FORMAT_6;
 use freshet_namespace::Context;
 use freshet_storage::list::{live_keys, mend_live_keys};
 
@@ -20,7 +19,7 @@ pub(crate) async fn run(context: Arc<Context>) {
     let mut due = host.now() + PERIOD;
     loop {
         host.sleep(LOOK_INTERVAL).await;
-        if !is_oldest_node(&cluster.view()) || !cluster.view().roster.is_on(FORMAT_6) {
+        if !is_oldest_node(&cluster.view()) {
             continue;
         }
         are_complete = are_complete || live_keys::are_complete(bucket).await == Ok(true);

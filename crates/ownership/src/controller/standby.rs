@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{FORMAT_6, Incarnation, Role, View};
+use freshet_cluster::{Incarnation, Role, View};
 use freshet_host::Instant;
 
 use super::survey::Surveyed;
@@ -23,8 +23,7 @@ pub(super) fn tell_holders(
     namespaces: &[Surveyed],
     now: Instant,
 ) {
-    let me = view.me.and_then(|me| view.member(me));
-    let Some(me) = me.filter(|_| view.roster.all_have(FORMAT_6)) else { return };
+    let Some(me) = view.me.and_then(|me| view.member(me)) else { return };
     let is_due = |Surveyed { owned, record, residency, .. }: &&Surveyed| {
         let spell = record.time_in_use;
         // No one node could hold a namespace that is spread over several.

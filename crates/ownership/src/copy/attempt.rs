@@ -10,11 +10,9 @@ use freshet_model::{
 };
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
-    Asker, Call, Failure, Freshness, Identity, KeyOrigin, MAX_RESEND_WAIT, Source,
-    check_undo_is_on, no_longer_owner,
+    Asker, Call, Failure, Freshness, Identity, KeyOrigin, MAX_RESEND_WAIT, Source, no_longer_owner,
 };
 use freshet_storage::errors::unavailable;
-use freshet_storage::features::FORMAT_7;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::receipts::{Refusal, RequestHash};
 use freshet_storage::retention::copies::{CopyId, FinishedCopy};
@@ -84,13 +82,10 @@ impl<'a> Attempt<'a> {
     ) -> Result<Self, Failure> {
         let mut creation = Creation::Always;
         if request.kind == CopyKind::Undelete {
-            check_undo_is_on(&registry.context, "undoing a deletion")?;
             creation = Creation::Never.or_for_receipt(identity);
         } else if request.source == call.name {
             // Its snapshot would be taken before the destination is found empty, and undo what came between.
             return Err(Error::Invalid("a namespace cannot be copied onto itself".into()).into());
-        } else if request.as_of.is_some() {
-            check_undo_is_on(&registry.context, "`as_of`")?;
         }
         let intent = Intent { may_claim: call.may_claim, creation, ..Intent::default() };
         let owned = registry.open(&call.name, intent, call.deadline).await?;
@@ -136,7 +131,6 @@ impl<'a> Attempt<'a> {
         let Failure::Error(mut error) = failure else { return Err(failure) };
         if self.request.kind == CopyKind::Background
             && matches!(error, Error::KeyRefused(_) | Error::Damaged(_))
-            && self.registry.context.cluster.view().roster.is_on(FORMAT_7)
         {
             error = Error::CopyFailed(error.into());
         }
@@ -308,7 +302,6 @@ impl<'a> Attempt<'a> {
         if matches!(&result, Err(Failure::Error(error)) if Refusal::of(error).is_some() || matches!(error, Error::KeyRefused(_)))
             && self.identity.stored_key().is_none()
             && self.request.kind != CopyKind::Undelete
-            && self.registry.context.cluster.view().roster.is_on(FORMAT_7)
         {
             let copy = self.owned.owner.any_copy_id(self.request, self.identity).await;
             call_off(self.registry, &self.request.source, copy).await?;

@@ -18,7 +18,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use freshet_bucket::{Swapped, Tag};
-use freshet_cluster::{FORMAT_6, Incarnation, Standing, View};
+use freshet_cluster::{Incarnation, Standing, View};
 use freshet_governor::Load;
 use freshet_host::Instant;
 use freshet_model::{Error, Name};
@@ -141,9 +141,7 @@ pub(crate) async fn take(
     let mut head = found.revised(context.host.random()).claimed_by(me);
     head.name = Some(name.clone());
     head.origin.get_or_insert(head.token);
-    if context.cluster.view().roster.is_on(FORMAT_6) {
-        head.begin_mirroring();
-    }
+    head.begin_mirroring();
     // A follower has opened the namespace already, and we have outlived any attempt of our own.
     let was_follower = held.is_some();
     let is_untried = !was_follower && found.owner != Some(me);

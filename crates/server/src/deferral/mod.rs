@@ -23,7 +23,7 @@ mod token;
 use std::time::Duration;
 
 use freshet_bucket::Bucket;
-use freshet_cluster::{Cluster, FORMAT_5, FORMAT_6, FORMAT_7, Role, Service, Standing, Wire};
+use freshet_cluster::{Cluster, Role, Service, Standing, Wire};
 use freshet_governor::{Governor, Tenant};
 use freshet_host::{Host, Instant};
 use freshet_model::{Error, Name};
@@ -67,11 +67,6 @@ impl Deferrals {
         Self { held: HeldBodies::new(host.clone(), memory), host, bucket, cluster }
     }
 
-    /// Any node may get a fetch, so nothing is deferred until all can read tokens.
-    pub(crate) fn is_on(&self) -> bool {
-        self.cluster.view().roster.is_on(FORMAT_5)
-    }
-
     /// Whether some other node is serving, and not stopping.
     pub(crate) fn has_other_node(&self) -> bool {
         let view = self.cluster.view();
@@ -81,17 +76,13 @@ impl Deferrals {
 
     /// Whether a change with these headers may be deferred.
     pub(crate) fn is_allowed(&self, headers: &HeaderMap) -> bool {
-        identity::is_first_without_key(headers)
-            && identity::fetches_answers(headers)
-            && self.is_on()
+        identity::is_first_without_key(headers) && identity::fetches_answers(headers)
     }
 
     /// The 202 for a first attempt that was refused, or that was not even tried. `None` if it cannot be deferred.
     pub(crate) fn defer(&self, request: &Request, head: &Head, cause: Cause) -> Option<Reply> {
         let is_start = request.operation == Operation::StartCopy;
         let body = match cause {
-            // An earlier build would take its fetch for a poll.
-            _ if is_start && !self.cluster.view().roster.all_have(FORMAT_7) => return None,
             _ if request.body.len() <= MAX_CARRIED_BYTES => Body::Carried(request.body.clone()),
             // A held body is lost with this node. Only what may be a duplicate has more to gain than to lose.
             Cause::MayBeDuplicate => {
@@ -177,9 +168,6 @@ impl Deferrals {
     ) -> Result<Duration, Reply> {
         let age = token.age(&self.bucket, &self.cluster).await;
         fetch.is_token_old = age > token::OLD_AFTER;
-        if fetch.is_token_old && !self.cluster.view().roster.all_have(FORMAT_6) {
-            return Err(given_up("its address has expired"));
-        }
         fetch.body = match &token.body {
             Body::Carried(body) => body.clone(),
             Body::Held { node, id } => {

@@ -15,7 +15,6 @@ mod run;
 use std::sync::Arc;
 
 use freshet_api::{self as api, ListRequest, QueryAcross, Selection};
-use freshet_cluster::FORMAT_6;
 use freshet_governor::Pool;
 use freshet_host::{Lane, Share};
 use freshet_model::request::excerpt;
@@ -78,10 +77,6 @@ async fn answer(
     named.clone_from(&names);
     if !names.iter().all(|name| grant.covers(name)) {
         return Err(Reply::forbidden());
-    }
-    if !owner.cluster.view().roster.all_have(FORMAT_6) {
-        let reason = "a query across namespaces must wait until every member has been upgraded";
-        return Err(Error::Unsupported(reason.into()).into());
     }
     if let Some(rate) = grant.quotas.max_requests_per_second {
         usage.count_more(grant.tenant, rate, names.len().saturating_sub(1) as u32);

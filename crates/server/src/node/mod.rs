@@ -259,9 +259,6 @@ impl Node {
             Endpoint::Namespace(name, operation) => {
                 let arrival = Arrival { connected, received };
                 match authorized.describe(id, (name, *operation), head, body) {
-                    Ok(request) if let Err(error) = self.check_for_older_owner(&request) => {
-                        error.into()
-                    }
                     Ok(request) if *operation == Operation::StartCopy => {
                         let end = LateRecord::new(&self.0.records, &record);
                         let answer = async {

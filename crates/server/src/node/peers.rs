@@ -48,8 +48,8 @@ impl Callee for Node {
 impl Node {
     pub(super) async fn answer_router(&self, me: Incarnation, body: Bytes) -> Option<Bytes> {
         let now = self.owner().host.now();
-        let (request, attempt, onward) = match Message::decode(&body) {
-            Ok(Message::Request { request, attempt, onward }) => (request, attempt, onward),
+        let (request, attempt) = match Message::decode(&body) {
+            Ok(Message::Request { request, attempt }) => (request, attempt),
             Ok(Message::Probe) => return Some(Bytes::new()),
             Ok(Message::Note(note)) => return Some(self.0.router.suspects.witness(note).encode()),
             Ok(Message::Outlived(nodes)) => {
@@ -80,16 +80,12 @@ impl Node {
             Ok(held) => held,
             Err(error) => return Some(Outcome::from(error).encode()),
         };
-        let outcome = if let Some(to) = onward {
-            let attempt = Attempt { holders: [attempt.holders[0], Some(me)], ..attempt };
-            let way = Way { change_held_since: Some(now), ..to.into() };
-            Box::pin(relay::send(self.cluster(), &request, attempt, way)).await
-        } else if !attempt.trusts_clocks && self.cluster().has_lease() {
+        let outcome = if !attempt.trusts_clocks && self.cluster().has_lease() {
             Box::pin(self.owner().attempt_without_lease(&request, attempt, now)).await
         } else {
             self.owner().attempt(&request, attempt, now).await
         };
-        Some(outcome.readable_by(&self.cluster().view().roster).encode())
+        Some(outcome.encode())
     }
 
     /// Searches some segments of a spread namespace, for one of its replicas.

@@ -2,7 +2,6 @@
 
 use std::num::NonZeroU32;
 
-use freshet_cluster::FORMAT_6;
 use freshet_model::Error;
 use http::request::Parts as Head;
 
@@ -73,28 +72,10 @@ impl Node {
     }
 
     fn check_no_delete(&self, authorized: &Authorized) -> Result<(), Reply> {
-        if authorized.grant.no_delete
-            && let Some(change) = authorized.change()
-        {
-            if change == Operation::Delete {
-                return Err(Reply::may_not_delete());
-            }
-            // Only an owner reads a body, and an older one would overlook the restriction.
-            if !self.cluster().view().roster.all_have(FORMAT_6) {
-                let rule = "a key with `no_delete` cannot write until every process is upgraded";
-                return Err(Error::Invalid(rule.into()).into());
-            }
+        if authorized.grant.no_delete && authorized.change() == Some(Operation::Delete) {
+            return Err(Reply::may_not_delete());
         }
         Ok(())
-    }
-
-    /// An older owner would ignore the rows that a deletion's body names, and delete the whole namespace.
-    pub(super) fn check_for_older_owner(&self, request: &Request) -> Result<(), Error> {
-        let is_read = || self.cluster().view().roster.all_have(FORMAT_6);
-        if request.operation != Operation::Delete || request.body.is_empty() || is_read() {
-            return Ok(());
-        }
-        freshet_api::check_deletion(&request.body)
     }
 
     /// Counts a connection against its key. Unless the key says otherwise, it may have half of the

@@ -19,7 +19,7 @@ pub(crate) async fn send(
     if way.via.is_some_and(|via| !(attempt.trusts_clocks && has_lease(via))) {
         attempt.holders[1] = way.via;
     }
-    let message = Message::Request { request: request.clone(), attempt, onward: None };
+    let message = Message::Request { request: request.clone(), attempt };
     let error = match cluster.ask(way, message).await {
         Ok(outcome) => return outcome,
         Err(error) => error,

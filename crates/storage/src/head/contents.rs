@@ -18,7 +18,7 @@ pub struct Contents {
     pub created_at: i64,
     /// That of the last change that had been applied when this was saved.
     pub updated_at: i64,
-    /// Drawn by a restore, which keeps another life's `created_at`. It needs `format-7`.
+    /// Drawn by a restore, which keeps another life's `created_at`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub given_life: Option<LifeId>,
 }

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::errors::{damaged, read_twice_if_damaged, unreachable, unreadable};
-use crate::features::{CORRECTIONS, FORMAT_6, FORMAT_7, FORMAT_8};
+use crate::features::{self, CORRECTIONS, FORMAT_6, FORMAT_7};
 use crate::head::checkpoint::CheckpointInfo;
 use crate::head::claims::{Claims, LogEnds};
 pub use crate::head::contents::Contents;
@@ -267,7 +267,7 @@ impl HeadSummary {
 impl Stored for Head {
     const MAGIC: [u8; 4] = *b"FRHD";
     const IS_REWRITTEN: bool = true;
-    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_6, FORMAT_7, FORMAT_8];
+    const FEATURES: &[Feature] = features::ALL;
 
     /// An older build's tools do not read the roster, and would misread what this head names.
     fn required_features(&self) -> Vec<Feature> {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{FORMAT_5, Roster, Rpc, Service};
+use freshet_cluster::{Rpc, Service};
 use freshet_format::ObjectId;
 use freshet_format::envelope::Stored;
 use freshet_governor::Tenant;
-use freshet_model::{Attribute, Error, Name, Schema};
+use freshet_model::{Error, Name, Schema};
 use freshet_search::{Hidden, SegmentInfo, Share};
 use serde::{Deserialize, Serialize};
 
@@ -31,10 +31,6 @@ pub(crate) const FOLD_MEMORY_PER_INPUT_BYTE: u64 = 3;
 
 /// A column's keys are copied twice.
 const COLUMN_MEMORY_PER_TEXT_BYTE: u64 = 2;
-
-/// An older owner reads up to 100,000 rows for want of an index. Small merges keep its writes going, and
-/// each may use this much of that.
-const MAX_UNSEARCHABLE_ROWS: u64 = 20_000;
 
 /// A request to build one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,13 +82,10 @@ pub struct Work {
     /// A purge waits for it, so it goes ahead of other merges.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_urgent: bool,
-    /// Whether every member can read a segment that has a [rotation](freshet_search::Rotation) of its own.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub draws_rotation: bool,
-    /// Whether they can also read one that has a second rotation, and so a sieve.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// Always true. An indexer of the last release builds an older kind of segment without it.
+    #[serde(default)]
     pub draws_twice: bool,
-    /// Whether the owner can search text indexes that have every reading. Those of older builds cannot.
+    /// Always true. Such an indexer refuses large merges of text without it.
     #[serde(default)]
     pub knows_readings: bool,
     /// The key that last wrote to the namespace. Keys take turns at an indexer.
@@ -146,12 +139,11 @@ pub enum JobFailure {
     GaveWay,
 }
 
-impl JobFailure {
-    /// Reports `error` in a form that every member of `roster` can read.
-    pub(super) fn new(error: JobError, roster: &Roster) -> Self {
+impl From<JobError> for JobFailure {
+    fn from(error: JobError) -> Self {
         match error {
             JobError::Failed(Error::Damaged(reason)) => Self::Damaged(reason),
-            JobError::GaveWay if roster.all_have(FORMAT_5) => Self::GaveWay,
+            JobError::GaveWay => Self::GaveWay,
             error => Self::Other(error.to_string()),
         }
     }
@@ -216,8 +208,7 @@ impl Work {
             claims: Claims::default(),
             old_entries: OldEntries::default(),
             is_urgent: false,
-            draws_rotation: false,
-            draws_twice: false,
+            draws_twice: true,
             knows_readings: true,
             tenant: None,
             timeout_factor: 1,
@@ -250,8 +241,7 @@ impl Work {
             memory_bytes,
             family: None,
             is_urgent: false,
-            draws_rotation: false,
-            draws_twice: false,
+            draws_twice: true,
             knows_readings: true,
             tenant: None,
             timeout_factor: 1,
@@ -264,18 +254,6 @@ impl Work {
             Inputs::Log { .. } => Vec::new(),
             Inputs::Segments(segments) => segments.iter().map(|(info, _)| info.object).collect(),
         }
-    }
-
-    /// Whether it would take so many rows' text index from an owner of an older build, that the owner
-    /// might refuse keyword queries. Only a purge is worth that.
-    pub fn must_await_upgrade(&self) -> bool {
-        let Inputs::Segments(segments) = &self.inputs else { return false };
-        let mut options = self.schema.attributes.iter().filter_map(Attribute::text_options);
-        !self.knows_readings
-            && !self.is_urgent
-            && segments.iter().map(|(it, _)| u64::from(it.rows)).sum::<u64>()
-                > MAX_UNSEARCHABLE_ROWS
-            && options.any(|it| it.analysis().has_readings())
     }
 
     /// How long the owner waits for the job.

@@ -17,7 +17,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Doubt};
-use freshet_cluster::Roster;
 use freshet_format::{Block, BlockKey, BlockRef, ObjectId, ReadError, Reader, envelope};
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name};
@@ -132,13 +131,13 @@ impl Indexer {
         Self { host, bucket, memory_bytes, classes: Arc::new(classes), read_ahead }
     }
 
-    /// Answers a `Service::Job` call from a member of `roster`.
-    pub async fn handle(&self, body: Bytes, roster: &Roster) -> Bytes {
+    /// Answers a `Service::Job` call.
+    pub async fn handle(&self, body: Bytes) -> Bytes {
         let result = match envelope::decode(&body) {
             Ok(job) => self.run_if_possible(job).await,
             Err(error) => Err(unavailable(error).into()),
         };
-        envelope::encode(&JobReply(result.map_err(|error| JobFailure::new(error, roster))))
+        envelope::encode(&JobReply(result.map_err(JobFailure::from)))
     }
 
     /// Rows that cannot fit were written while the cluster had no indexer this small. Trying to fold them
@@ -149,9 +148,6 @@ impl Indexer {
             let problem =
                 format!("the fold takes {needed_bytes} bytes, more than the indexer's --memory");
             return Err(unavailable(problem).into());
-        }
-        if job.work.must_await_upgrade() {
-            return Err(unavailable("this merge waits until the node has been upgraded too").into());
         }
         self.run(job).await
     }
@@ -275,11 +271,7 @@ impl Indexer {
         // which confuses the two fails at once, and not only after a copy. It is all random, since
         // it must differ from those of every other namespace.
         let contents = ObjectId(self.host.token());
-        let rotation = match (work.draws_rotation, work.draws_twice) {
-            (_, true) => Rotation::drawn_for(contents),
-            (true, false) => Rotation::drawn_once_for(contents),
-            (false, false) => Rotation::Mixing,
-        };
+        let rotation = Rotation::drawn_for(contents);
         let Work {
             schema,
             inputs,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Unreachable};
-use freshet_cluster::Roster;
 use freshet_format::envelope::{self, PiecewiseCheck, Stored};
 use freshet_format::{Damaged, DecodeError, Feature, encoding, packed};
 use freshet_model::{Changes, Error, Name, Schema};
@@ -104,7 +103,6 @@ pub(super) enum Form {
     Entry(Entry),
     Seal(Position),
     SealOf(NameHash, Position),
-    #[cfg(not(feature = "without-compressed-log"))]
     Compressed(super::compression::Compressed),
 }
 
@@ -125,7 +123,6 @@ impl Form {
     /// The size of the bytes that are still to be decoded.
     pub(super) fn compressed_bytes(&self) -> usize {
         match self {
-            #[cfg(not(feature = "without-compressed-log"))]
             Self::Compressed(compressed) => compressed.plain_bytes(),
             _ => 0,
         }
@@ -144,7 +141,6 @@ impl Form {
                 namespace = Some(hash);
                 Record::Seal(position)
             }
-            #[cfg(not(feature = "without-compressed-log"))]
             Self::Compressed(compressed) => envelope::decode(&compressed.expand()?)?,
         };
         if let Record::Entry(entry) = &record {
@@ -174,7 +170,7 @@ impl Record {
         }
     }
 
-    /// The stored form that every build can read.
+    /// The form that is not compressed.
     pub fn encode(&self) -> Bytes {
         match self {
             Self::Entry(_) => encode_entry(self),
@@ -182,13 +178,10 @@ impl Record {
         }
     }
 
-    /// The best stored form among those that `roster` has turned on.
-    #[cfg_attr(feature = "without-compressed-log", allow(unused_variables, clippy::let_and_return))]
-    pub fn encode_for(&self, roster: &Roster) -> Bytes {
+    /// The form that is stored, which is compressed if that is worthwhile.
+    pub fn encode_compactly(&self) -> Bytes {
         let plain = self.encode();
-        #[cfg(not(feature = "without-compressed-log"))]
         if let Self::Entry(entry) = self
-            && roster.is_on(features::COMPRESSED_LOG)
             && let Some(compressed) = super::compression::Compressed::new(&plain, &entry.changes)
         {
             return encode_entry(&Form::Compressed(compressed));
@@ -307,7 +300,6 @@ mod tests {
             })
             .encode();
             let forms = [
-                #[cfg(not(feature = "without-compressed-log"))]
                 encode_entry(&Form::Compressed(
                     crate::log::compression::Compressed::new(&plain, &changes).unwrap(),
                 )),

@@ -5,7 +5,6 @@
 //! Once its head [says so](crate::head::mirroring), each slot has two keys, which get the same bytes side by
 //! side. An entry under either counts, and an epoch ends where both are sealed.
 
-#[cfg(not(feature = "without-compressed-log"))]
 mod compression;
 mod entry;
 mod listed;

@@ -121,7 +121,7 @@ pub enum Refusal {
     /// Or [`Error::Forbidden`], which a client cannot tell from it.
     OverQuota(String),
     NameInUse(String),
-    /// This and the next are causes of [`Error::CopyFailed`], and need `format-7`.
+    /// This and the next are causes of [`Error::CopyFailed`].
     KeyRefused(String),
     Damaged(String),
 }

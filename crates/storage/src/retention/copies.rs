@@ -27,7 +27,7 @@ pub struct CopyId {
     pub generation: Generation,
     /// A hash that stands for its idempotency key.
     pub key: Option<u128>,
-    /// If it has no key, the [checksum](Self::checksum) of its request. That needs `format-7`.
+    /// If it has no key, the [checksum](Self::checksum) of its request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request: Option<u32>,
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use freshet_cluster::FORMAT_7;
 use freshet_format::ObjectId;
 use freshet_model::Error;
 use freshet_search::{Segment, SegmentInfo};
@@ -52,9 +51,7 @@ impl Borrower {
     /// The terms for a new loan. Whatever becomes of it, a later head will show that they have run out.
     pub async fn terms(self: &Arc<Self>) -> Result<Loan, Error> {
         let Tenure { context, name, epoch, replica, .. } = &*self.tenure;
-        // An earlier build would refuse the lender's head.
-        let may_be_stored = context.cluster.view().roster.is_on(FORMAT_7);
-        let origin = self.tenure.head.lock().await.head.origin.filter(|_| may_be_stored);
+        let origin = self.tenure.head.lock().await.head.origin;
         let generation = replica.read(|state| state.generation)?;
         let until = self.tenure.age() + TIME_TO_TAKE_UP;
         let loan = Loan { borrower: name.clone(), origin, epoch: *epoch, generation, until };

@@ -20,7 +20,6 @@ use freshet_model::{
 };
 use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::{damaged, missing, read_twice_if_damaged, unreachable};
-use freshet_storage::features::{FORMAT_6, FORMAT_7};
 use freshet_storage::head::Contents;
 use freshet_storage::head::past::UNDATED;
 use freshet_storage::indexer::Indexer;
@@ -182,13 +181,12 @@ impl StagedCopy {
             live.snapshot.segments().filter(|(it, hidden)| *hidden > 0 || it.info().tombstones > 0);
         let dirty = Vec::from_iter(dirty.map(|(segment, _)| segment.info().object));
         hidden_since.retain(|(segment, _)| dirty.contains(segment));
-        let marks_holds = context.cluster.view().roster.is_on(FORMAT_7);
         self.rest = Some(Replacement {
             hidden_since,
             documents: Documents::Live(live),
             outputs,
             unloaded_receipts,
-            properties: properties.of_copy(request).storable(marks_holds),
+            properties: properties.of_copy(request),
             outcome: outcome(request, size),
             undoes,
             loan: None,
@@ -259,8 +257,7 @@ async fn choose_encryption(
 /// a loan of its own, and the two would wait for each other for ever.
 async fn may_borrow(tenure: &Tenure, segments: &[SegmentInfo]) -> bool {
     let saved = tenure.head.lock().await;
-    tenure.context.cluster.view().roster.is_on(FORMAT_6)
-        && !segments.iter().any(|info| saved.head.needs(Part::Segment(info.object)))
+    !segments.iter().any(|info| saved.head.needs(Part::Segment(info.object)))
 }
 
 /// As in turbopuffer's API, a copy counts as writing every row, and a branch as writing none.

@@ -30,7 +30,6 @@ use crate::owner::collect::Collector;
 use crate::owner::description::Description;
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
-use crate::owner::renewals::copy_generation;
 use crate::owner::retention::inherit_settings;
 use crate::owner::tenure::Tenure;
 use crate::state::State;
@@ -285,7 +284,7 @@ impl OutgoingCopies {
         let if_ended = |copy: CopyId| async move {
             let read = SavedHead::read(&context.bucket, &copy.destination);
             let saved = context.host.timeout(REVIEW_STEP, read).await.ok()?.ok()??;
-            (copy_generation(context, &saved.head) > copy.generation).then_some(copy)
+            (saved.head.last_copy.unwrap_or_default() > copy.generation).then_some(copy)
         };
         let judged = stream::iter(copies).map(if_ended).buffer_unordered(CONCURRENT_READS);
         judged.filter_map(std::future::ready).collect().await

@@ -12,7 +12,6 @@ pub(crate) mod floor_keeper;
 mod head_check;
 mod overlap;
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -40,8 +39,8 @@ pub(crate) const PROOF_LIMIT: Duration = Duration::from_secs(10);
 pub(crate) enum Saved {
     /// A head that is in the bucket.
     Change,
-    /// An entry that is in the bucket like all before it, under two keys if it `is_mirrored`.
-    Entry { position: Position, is_mirrored: bool },
+    /// An entry that is in the bucket like all before it, under two keys.
+    Entry(Position),
     /// The head that says that the namespace exists, after its first entry has passed as a change.
     Creation,
     /// Nothing new. But the reply may stand for an earlier attempt, which was saved and never confirmed.
@@ -56,8 +55,6 @@ pub(crate) struct Fence {
     floor: Arc<FloorKeeper>,
     /// It shows the eviction of every earlier owner that did not step down.
     first_roster: RosterVersion,
-    /// Whether a saved head makes every successor read and seal both keys of our slots.
-    is_mirrored: AtomicBool,
     head_check: HeadCheck,
     overlap: OnceLock<Overlap>,
 }
@@ -74,22 +71,11 @@ impl Fence {
             incarnation: head.owner.expect("a claimed head has an owner"),
             first_roster: replica.context().cluster.view().roster.version,
             head_check: HeadCheck::new(head, replica.first_blind_spots),
-            is_mirrored: head.mirrors(head.epoch).into(),
             overlap: OnceLock::new(),
             replica,
             end,
             floor,
         }
-    }
-
-    /// `head` has been saved.
-    pub fn note_head(&self, head: &Head) {
-        self.is_mirrored.store(head.mirrors(head.epoch), Ordering::SeqCst);
-    }
-
-    /// Whether entries go under two keys.
-    pub fn is_mirrored(&self) -> bool {
-        self.is_mirrored.load(Ordering::SeqCst)
     }
 
     /// Call it after reading the replica, for a reply that shows no more than `aspect`.
@@ -120,11 +106,7 @@ impl Fence {
     pub async fn before_acknowledging(&self, saved: Saved) -> Result<(), Error> {
         match saved {
             Saved::Change => self.prove_and_confirm().await,
-            Saved::Entry { position, is_mirrored: false } => {
-                self.floor.note_log_end(position.next());
-                self.prove_and_confirm().await
-            }
-            Saved::Entry { position, is_mirrored: true } => {
+            Saved::Entry(position) => {
                 // Before the proof, this could be an entry in place of lost seals. The floor would then
                 // refuse the true head, which records an earlier end.
                 self.prove_unreplaced().await?;
@@ -191,7 +173,7 @@ impl Fence {
     /// seals to do harm.
     async fn prove_now(&self, deadline: Instant) -> Result<(), NoProof> {
         let cluster = &self.context().cluster;
-        if self.is_mirrored() && !cluster.has_lease() {
+        if !cluster.has_lease() {
             return cluster.redeem(cluster.draw_ticket(), self.incarnation, deadline).await;
         }
         cluster.prove_without_lease(self.incarnation, deadline).await

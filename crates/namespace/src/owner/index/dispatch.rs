@@ -6,7 +6,6 @@ use freshet_cluster::{CallError, Role};
 use freshet_model::Name;
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::errors::unavailable;
-use freshet_storage::features::{FORMAT_5, FORMAT_6};
 use freshet_storage::indexer::job::{Done, Job, JobError, JobReply, Work};
 use freshet_storage::indexer::{Indexer, merge_limit_bytes};
 use freshet_storage::paths::Part;
@@ -75,13 +74,11 @@ pub(crate) async fn run_job(
     let (context, time_limit, kind) = (&tenure.context, work.time_limit(), work.kind());
     let mut output = collector.new_output(Part::Segment);
     collector.ensure_marker().await?;
-    let [draws_rotation, draws_twice] =
-        [FORMAT_5, FORMAT_6].map(|feature| context.cluster.view().roster.is_on(feature));
     let job = Job {
         source: source.clone(),
         target: tenure.name.clone(),
         output: output.id(),
-        work: Work { draws_rotation, draws_twice, tenant: Some(tenure.share().tenant), ..work },
+        work: Work { tenant: Some(tenure.share().tenant), ..work },
         watch_period: watch_period(context.settings.collect_within()),
     };
     let result = context.host.timeout(time_limit, send(tenure, job, run_on)).await;

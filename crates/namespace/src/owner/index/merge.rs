@@ -11,7 +11,6 @@ use freshet_cluster::Role;
 use freshet_host::{Backoff, Lane};
 use freshet_model::Schema;
 use freshet_search::{Hidden, Segment, Snapshot, Split};
-use freshet_storage::features::FORMAT_7;
 use freshet_storage::indexer::job::{self, JobError, Work};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -42,12 +41,6 @@ pub(crate) fn merge_limit_bytes(tenure: &Tenure) -> u64 {
     let memory_bytes = tenure.context.cluster.view().indexer_memory_bytes();
     let limit_bytes = freshet_storage::indexer::merge_limit_bytes(memory_bytes.unwrap_or(u64::MAX));
     limit_bytes.min(tenure.spreader.merge_limit_bytes())
-}
-
-/// Whether every member has this build's text indexes. Until then, outdated ones are left alone: an
-/// older indexer would only build them again, and an older node can search no others.
-pub(crate) fn is_upgraded(tenure: &Tenure) -> bool {
-    tenure.context.cluster.view().roster.members_without(FORMAT_7.name).next().is_none()
 }
 
 /// A merge that is about to start.

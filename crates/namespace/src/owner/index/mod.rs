@@ -18,6 +18,6 @@ mod tombstones;
 mod write_cost;
 
 pub(crate) use dispatch::{RunOn, run_job};
-pub(crate) use merge::{is_upgraded, merge_limit_bytes};
+pub(crate) use merge::merge_limit_bytes;
 pub(crate) use policy::is_merged;
 pub(crate) use publisher::PublisherHandle;

@@ -27,7 +27,7 @@ use futures::future::{MaybeDone, OptionFuture, maybe_done};
 use tokio::sync::watch;
 
 use super::dispatch::{Product, RunOn, build};
-use super::merge::{Merge, is_upgraded, merge_limit_bytes};
+use super::merge::{Merge, merge_limit_bytes};
 use super::policy::{self, Shape};
 use super::publish::{Finished, Replaces, publish};
 use super::schedule::{Facts, JobKind, NewJob, Plan, Schedule};
@@ -39,9 +39,6 @@ use crate::owner::saved_receipts::store_receipts;
 use crate::owner::tenure::Tenure;
 use crate::purge_times::purge_times;
 use crate::state::{State, TailEntry};
-
-/// How often an owner that has outdated indexes looks whether the upgrade has ended.
-const UPGRADE_POLL_PERIOD: Duration = Duration::from_secs(3);
 
 /// What an owner can ask of its publisher.
 pub(crate) struct PublisherHandle {
@@ -182,7 +179,6 @@ impl Publisher {
             _ => None,
         });
         let merge_limit_bytes = merge_limit_bytes(&self.tenure);
-        let next_look = self.awaits_upgrade(&state).then(|| now + UPGRADE_POLL_PERIOD);
         let is_retiring = *self.is_retiring.borrow_and_update();
         let Plan { jobs, mut expired_receipts, indexed_request, alarm } =
             self.schedule.plan(&Facts {
@@ -294,13 +290,6 @@ impl Publisher {
             || merged.any(|(segment, _)| segment.holds_dropped_values(snapshot.schema()))
     }
 
-    /// Whether a text index is to be rebuilt as soon as every member has been upgraded.
-    fn awaits_upgrade(&self, state: &State) -> bool {
-        let Some(snapshot) = state.documents.snapshot() else { return false };
-        !is_upgraded(&self.tenure)
-            && snapshot.segments().any(|(it, _)| it.has_outdated_text_index(snapshot.schema()))
-    }
-
     fn indexers(&self) -> Vec<Incarnation> {
         let view = self.tenure.context.cluster.view();
         let indexers = view.roster.members.iter().filter(|member| member.role == Role::Indexer);
@@ -309,15 +298,12 @@ impl Publisher {
 
     fn shapes(&self, state: &State, checkpointed: &[ObjectId]) -> Vec<(ObjectId, Shape)> {
         let Some(snapshot) = state.documents.snapshot() else { return Vec::new() };
-        let (schema, is_upgraded) = (snapshot.schema(), is_upgraded(&self.tenure));
+        let schema = snapshot.schema();
         let shapes = snapshot.segments().map(|(segment, hidden)| {
             let info = segment.info();
             let merging = self.merges.iter().any(|job| job.merges(info.object));
             let checkpointed = checkpointed.contains(&info.object);
-            (
-                info.object,
-                Shape { merging, checkpointed, ..Shape::of(segment, hidden, schema, is_upgraded) },
-            )
+            (info.object, Shape { merging, checkpointed, ..Shape::of(segment, hidden, schema) })
         });
         shapes.collect()
     }

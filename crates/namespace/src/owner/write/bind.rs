@@ -9,8 +9,7 @@ use std::time::Duration;
 use freshet_governor::{Pool, Reservation, UNCHARGED_REQUEST_BYTES, within};
 use freshet_host::{Host, Lane, Share};
 use freshet_model::request::WriteRequest;
-use freshet_model::{Batch, Error, Name, Schema, refuse};
-use freshet_storage::features::{FORMAT_5, FORMAT_6};
+use freshet_model::{Batch, Error, Name, Schema};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 
@@ -41,61 +40,8 @@ pub(super) async fn bind(
     schema: &Option<Arc<Schema>>,
     held_bytes: u64,
 ) -> Outcome {
-    let (memory, has_format_5) = (reserve(context, held_bytes), has_format_5(context));
-    let bound =
-        bind_within((&context.host, &context.inline_writes), name, request, schema, memory).await?;
-    if let Some((old, bound)) = schema.as_ref().zip(bound.as_ref()) {
-        let has_format_6 = || context.cluster.view().roster.is_on(FORMAT_6);
-        check_dropped_vectors(old, &bound.batch.schema, has_format_6)?;
-    }
-    fit_format(bound, request, schema.as_deref(), has_format_5)
-}
-
-/// Refuses to drop a vector while an older build could take the rows that lack it for damage.
-fn check_dropped_vectors(
-    old: &Schema,
-    new: &Schema,
-    has_format_6: impl FnOnce() -> bool,
-) -> Result<(), Error> {
-    let dropped = |schema: &Schema| schema.vectors.iter().filter(|it| it.dropped).count();
-    if dropped(new) > dropped(old) && !has_format_6() {
-        refuse!("a vector cannot be dropped until this cluster has enabled `format-6`");
-    }
-    Ok(())
-}
-
-fn has_format_5(context: &Context) -> bool {
-    context.cluster.view().roster.is_on(FORMAT_5)
-}
-
-/// Keeps every stand-in out of the schema while an older build could read it.
-fn fit_format(
-    mut bound: Option<Bound>,
-    request: &WriteRequest,
-    old: Option<&Schema>,
-    has_format_5: bool,
-) -> Outcome {
-    if !has_format_5
-        && old.is_none()
-        && let Some(bound) = &mut bound
-    {
-        request.settle_at_once(Arc::make_mut(&mut bound.batch))?;
-    }
-    check_format(bound, old, has_format_5)
-}
-
-/// Refuses to add an untyped array while an older build could take its stand-in type for the real one.
-fn check_format(bound: Option<Bound>, old: Option<&Schema>, has_format_5: bool) -> Outcome {
-    let attributes = bound.iter().flat_map(|bound| &bound.batch.schema.attributes);
-    let mut added = attributes.skip(old.map_or(0, |old| old.attributes.len()));
-    if !has_format_5 && let Some(attribute) = added.find(|it| it.untyped) {
-        refuse!(
-            "attribute `{}` has only empty arrays, so declare its type in `schema`: \
-             this cluster has yet to enable `format-5`",
-            attribute.name
-        );
-    }
-    Ok(bound)
+    let memory = reserve(context, held_bytes);
+    bind_within((&context.host, &context.inline_writes), name, request, schema, memory).await
 }
 
 /// The memory counts against the key of the current task, whose request has `held_bytes` already.
@@ -138,11 +84,8 @@ impl FirstBinding {
     pub fn new(context: &Context, call: &Call, request: Arc<WriteRequest>) -> Self {
         let (host, name) = (context.host.clone(), call.name.clone());
         let (memory, budget) = (reserve(context, call.held_bytes), context.inline_writes.clone());
-        let has_format_5 = has_format_5(context);
-        let bound = async move {
-            let bound = bind_within((&host, &budget), &name, &request, &None, memory).await?;
-            fit_format(bound, &request, None, has_format_5)
-        };
+        let bound =
+            async move { bind_within((&host, &budget), &name, &request, &None, memory).await };
         Self(bound.boxed().shared())
     }
 

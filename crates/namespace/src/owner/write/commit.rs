@@ -125,14 +125,14 @@ async fn append(
     let (position, schema, reserved_bytes) =
         (draft.position, draft.schema.clone(), draft.reserved_bytes);
     let (started, written_at) = (host.now(), draft.written_at);
-    let (view, namespace) = (tenure.context.cluster.view(), Some(NameHash::of(&tenure.name)));
+    let namespace = Some(NameHash::of(&tenure.name));
     let claim = tenure.claims.stamp();
     let (entry, body, changes) = host
         .compute(Lane::Write, move || {
             let entry = Entry { namespace, claim, ..draft.into_entry() };
             let tail_entry = TailEntry::of(&entry, started);
             let record = Record::Entry(entry);
-            let body = record.encode_for(&view.roster);
+            let body = record.encode_compactly();
             let Record::Entry(Entry { changes, .. }) = record else { unreachable!("built above") };
             (tail_entry, body, changes)
         })

@@ -31,22 +31,16 @@ pub(super) async fn store(
     (body, encryption): (Bytes, &Encryption),
 ) -> Result<(), Error> {
     let marker = tenure.context.persist(|| collector.ensure_marker());
-    let is_mirrored = tenure.fence.is_mirrored();
     let puts = collector.put_watched(encryption, |bucket| async move {
-        let keys = Side::of_slot(is_mirrored).iter().map(|side| side.key(&tenure.name, position));
+        let keys = Side::BOTH.iter().map(|side| side.key(&tenure.name, position));
         let puts = keys.map(|key| Box::pin(put(&tenure.context, &bucket, key, &body)));
         try_join_all(puts).await.map(drop)
     });
     let puts = Box::pin(puts);
-    if is_mirrored {
-        // If we die with only the entry stored, it was never acknowledged, and the census finds it.
-        futures::try_join!(marker, collector.watch_slot(position, puts))?;
-    } else {
-        marker.await?;
-        collector.watch_slot(position, puts).await?;
-    }
+    // If we die with only the entry stored, it was never acknowledged, and the census finds it.
+    futures::try_join!(marker, collector.watch_slot(position, puts))?;
     tenure.floor.note_stored(position).await;
-    Box::pin(tenure.fence.before_acknowledging(Saved::Entry { position, is_mirrored })).await
+    Box::pin(tenure.fence.before_acknowledging(Saved::Entry(position))).await
 }
 
 async fn put(context: &Context, bucket: &Bucket, key: String, body: &Bytes) -> Result<(), Error> {

@@ -16,7 +16,6 @@ use bytes::Bytes;
 use freshet_format::ObjectId;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
-use freshet_storage::features::FORMAT_7;
 use freshet_storage::head::Head;
 use freshet_storage::head::{Deletion, ReceiptsInfo};
 use freshet_storage::receipts::Receipt;
@@ -35,7 +34,6 @@ use crate::owner::deletion::{self, is_log_foreign};
 use crate::owner::digests::find_earlier;
 use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
-use crate::owner::renewals::counts_copies;
 use crate::owner::retention::{check_room, chosen_period};
 use crate::owner::saved_receipts::{
     Salvage, find_lost_receipts, find_unloaded_receipts, gaps_for, store_receipts,
@@ -281,10 +279,6 @@ impl Writer {
     }
 }
 
-fn date_of_purge(context: &Context) -> Option<i64> {
-    context.cluster.view().roster.is_on(FORMAT_7).then(|| context.bucket.time_of_day())
-}
-
 fn update_metadata(context: &Context, head: &mut Head, update: MetadataUpdate) {
     head.update_metadata(update);
     if let (Some(_), Some(contents)) = (update.retention, &head.contents) {
@@ -332,9 +326,9 @@ async fn swap(
             replacement.install(&mut head, stamp, tenure.context.bucket.time_of_day())?;
             // A purge that is running now covers these rows too, and so must wait for their late PUTs.
             if is_deletion && !is_repeat && head.purging.request.is_some() {
-                head.purging.asked_at = date_of_purge(&tenure.context);
+                head.purging.asked_at = Some(tenure.context.bucket.time_of_day());
             }
-            if !is_deletion && replacement.undoes.is_none() && counts_copies(&tenure.context) {
+            if !is_deletion && replacement.undoes.is_none() {
                 head.last_copy = Some(head.generation);
             }
             head.filled_by = replacement.record(identity, stamp).or(head.filled_by);
@@ -348,7 +342,7 @@ async fn swap(
             match change {
                 PurgeChange::Within(time) => head.purging.within = time,
                 PurgeChange::Now => {
-                    head.purging.asked_at = date_of_purge(&tenure.context);
+                    head.purging.asked_at = Some(tenure.context.bucket.time_of_day());
                     head.purging.request = Some(PurgeRequest::Index(paused.end));
                     head = head.without_history();
                 }

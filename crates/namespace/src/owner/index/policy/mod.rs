@@ -160,8 +160,8 @@ pub(super) struct Shape {
 }
 
 impl Shape {
-    /// An outdated text index counts as lacking only once the whole cluster `is_upgraded`.
-    pub fn of(segment: &Segment, hidden: u32, schema: &Schema, is_upgraded: bool) -> Self {
+    /// An outdated text index counts as lacking.
+    pub fn of(segment: &Segment, hidden: u32, schema: &Schema) -> Self {
         let &SegmentInfo { bytes, rows, tombstones, family, .. } = segment.info();
         let (merge_bytes, tombstone_bytes) =
             (segment.merge_bytes(schema, hidden), segment.merge_bytes_for_tombstones());
@@ -174,7 +174,7 @@ impl Shape {
             tombstone_bytes,
             family,
             needs_text_index: segment.needs_text_index(schema)
-                || is_upgraded && segment.has_outdated_text_index(schema),
+                || segment.has_outdated_text_index(schema),
             ..Self::default()
         }
     }
@@ -206,10 +206,9 @@ fn is_crowded(segments: &[Shape], limit_bytes: u64) -> bool {
 }
 
 /// Whether no merge would be worth doing, even once writes have stopped.
-pub(crate) fn is_merged(snapshot: &Snapshot, limit_bytes: u64, is_upgraded: bool) -> bool {
-    let shapes = snapshot
-        .segments()
-        .map(|(segment, hidden)| Shape::of(segment, hidden, snapshot.schema(), is_upgraded));
+pub(crate) fn is_merged(snapshot: &Snapshot, limit_bytes: u64) -> bool {
+    let shapes =
+        snapshot.segments().map(|(segment, hidden)| Shape::of(segment, hidden, snapshot.schema()));
     let shapes = Vec::from_iter(shapes);
     shapes.iter().all(|shape| !shape.needs_text_index)
         && choose_merge(&shapes, Writes::Stopped, limit_bytes).is_none()
