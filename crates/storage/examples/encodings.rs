@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use freshet_cluster::{Incarnation, RosterVersion};
-use freshet_format::{BlockRef, ObjectId, encoding, envelope};
+use freshet_format::{BlockRef, ObjectId, encoding};
 use freshet_model::{AttributeId, Changes, Document, Id, Scalar, ScalarType, Value, Vector};
 use freshet_storage::head::Head;
 use freshet_storage::log::{Entry, Record};

@@ -45,12 +45,12 @@ impl Collector {
 
     /// Seals those of them that are `before` a place, and that nothing keeps. Their entries must have been deleted.
     pub(super) async fn seal_doubted_slots(&self, before: Position) -> Result<(), Error> {
-        let Tenure { context, name, head, fence, .. } = &*self.tenure;
+        let Tenure { context, name, head, .. } = &*self.tenure;
         let mut slots = self.doubted_slots.lock().clone();
         let (head, now) = (head.lock().await.head.clone(), context.host.now());
         slots.retain(|slot, until| *slot < before && now < *until && !head.needs(Part::Log(*slot)));
         let close = |(slot, until)| async move {
-            if !seal(&context.bucket, name, slot, fence.is_mirrored()).await? {
+            if !seal(&context.bucket, name, slot, true).await? {
                 return Err(unavailable("a log entry has landed late"));
             }
             self.doubted_slots.lock().remove(&slot);

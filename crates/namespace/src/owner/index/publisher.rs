@@ -211,7 +211,7 @@ impl Publisher {
             return Ok(if any_failed {
                 Next::Step
             } else {
-                Next::Wait(alarm.into_iter().chain(next_look).chain(expiry).min())
+                Next::Wait(alarm.into_iter().chain(expiry).min())
             });
         }
         let finished = (finished, self.replacements);
