@@ -9,10 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_bucket::{Bucket, MemoryStore};
 use freshet_cache::Cache;
-use freshet_cluster::{
-    CallError, Callee, ClusterConfig, FORMAT_6, Member, Role, Secret, Service, Transport,
-};
-use freshet_format::Feature;
+use freshet_cluster::{CallError, Callee, ClusterConfig, Member, Role, Secret, Service, Transport};
 use freshet_governor::Pool;
 use freshet_host::{Host, Task};
 use freshet_model::Name;
@@ -57,7 +54,7 @@ impl Transport for Network {
 }
 
 impl Network {
-    async fn start(features: &'static [Feature]) -> Arc<Self> {
+    async fn start() -> Arc<Self> {
         let (host, (nodes, held, calls_held)) = (Host::virtual_time(1), Default::default());
         let network = Arc::new(Self { host: host.clone(), nodes, held, calls_held });
         let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new()));
@@ -73,7 +70,7 @@ impl Network {
                 grace: Duration::ZERO,
                 sponsors: Default::default(),
                 may_create: true,
-                features,
+                features: features::ALL,
             };
             let (namespaces, limits) = Default::default();
             let settings = NodeSettings { cluster, namespaces, keys: Keys::open(), limits };
@@ -157,7 +154,7 @@ impl Held<'_> {
 #[tokio::test(start_paused = true)]
 async fn counts_scores_and_attributes_all_come_from_one_snapshot() {
     for step in LATER_STEPS {
-        let network = Network::start(features::ALL).await;
+        let network = Network::start().await;
         let (query, rows) = network.create_matters().await;
         let held = network.query_until(&query, step).await;
         let change = json!({"upsert_rows": [{"id": 1, "text": "rent rent"}], "deletes": [2]});
@@ -170,7 +167,7 @@ async fn counts_scores_and_attributes_all_come_from_one_snapshot() {
 #[tokio::test(start_paused = true)]
 async fn a_query_whose_node_goes_between_two_steps_begins_again() {
     for step in LATER_STEPS {
-        let network = Network::start(features::ALL).await;
+        let network = Network::start().await;
         let (query, rows) = network.create_matters().await;
         let held = network.query_until(&query, step).await;
         network.node(1).stop().await;
@@ -182,7 +179,7 @@ async fn a_query_whose_node_goes_between_two_steps_begins_again() {
 #[tokio::test(start_paused = true)]
 async fn a_part_that_does_not_answer_fails_the_query_even_if_missing_ones_are_ignored() {
     for step in [FIRST_STEP].into_iter().chain(LATER_STEPS) {
-        let network = Network::start(features::ALL).await;
+        let network = Network::start().await;
         let (mut query, _) = network.create_matters().await;
         query["ignore_missing"] = true.into();
         assert_eq!(network.query_until(&query, step).await.1.await.0, 503);
@@ -191,7 +188,7 @@ async fn a_part_that_does_not_answer_fails_the_query_even_if_missing_ones_are_ig
 
 #[tokio::test(start_paused = true)]
 async fn snapshots_are_charged_until_the_query_ends_or_is_given_up_or_they_expire() {
-    let network = Network::start(features::ALL).await;
+    let network = Network::start().await;
     let (query, _) = network.create_matters().await;
     let charged_after = async |seconds| {
         network.host.sleep(Duration::from_secs(seconds)).await;
@@ -212,7 +209,7 @@ async fn snapshots_are_charged_until_the_query_ends_or_is_given_up_or_they_expir
 
 #[tokio::test(start_paused = true)]
 async fn a_prefix_may_select_a_thousand_namespaces_of_which_only_so_many_are_asked_at_once() {
-    let network = Network::start(features::ALL).await;
+    let network = Network::start().await;
     let names = Vec::from_iter(network.names_on(1).take(1001));
     let create = |name| network.write(name, json!({"upsert_rows": [{"id": 1}]}));
     futures::future::join_all(names[1..].iter().map(|name| create(name))).await;
@@ -225,19 +222,8 @@ async fn a_prefix_may_select_a_thousand_namespaces_of_which_only_so_many_are_ask
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_step_is_sent_while_a_member_lacks_the_feature() {
-    let older = features::ALL.iter().copied().filter(|it| it.name != FORMAT_6.name);
-    let network = Network::start(Vec::from_iter(older).leak()).await;
-    *network.held.lock() = Some(FIRST_STEP);
-    let query = json!({"namespaces": Vec::from_iter(network.names_on(1).take(1)), "top_k": 1});
-    let (status, reply) = network.post("/v2/query", &query).await;
-    assert!(status == 503 && reply["error"].as_str().unwrap().contains("upgraded"), "{reply}");
-    assert_eq!(*network.calls_held.lock(), 0);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_part_is_sent_only_the_attributes_that_the_query_names() {
-    let network = Network::start(features::ALL).await;
+    let network = Network::start().await;
     let names = Vec::from_iter(network.names_on(1).take(2));
     for (name, row) in
         names.iter().zip([json!({"id": 1, "a\"b": 1, "unnamed": 1}), json!({"id": 2})])
@@ -250,15 +236,4 @@ async fn a_part_is_sent_only_the_attributes_that_the_query_names() {
     let query = json!({"namespaces": names, "rank_by": ["a\"b", "desc"], "top_k": 5, "include_attributes": true});
     let (status, reply) = network.post("/v2/query", &query).await;
     assert_eq!((status, &reply["rows"][0]["unnamed"]), (200, &json!(1)), "{reply}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_deletion_that_names_rows_is_not_passed_to_an_owner_that_may_be_older() {
-    let older = features::ALL.iter().copied().filter(|it| it.name != FORMAT_6.name);
-    let network = Network::start(Vec::from_iter(older).leak()).await;
-    *network.held.lock() = Some(b"deletes");
-    let path = format!("/v2/namespaces/{}", network.names_on(1).next().unwrap());
-    let request = http::Request::delete(path).body(r#"{"deletes": [1]}"#.into()).unwrap();
-    let status = network.node(COORDINATOR).handle(request).await.status();
-    assert_eq!((status.as_u16(), *network.calls_held.lock()), (400, 0));
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, Roster, RosterVersion};
-use freshet_format::{DecodeError, Feature, ObjectId, envelope};
+use freshet_cluster::{Incarnation, RosterVersion};
+use freshet_format::{DecodeError, ObjectId, envelope};
 use freshet_model::{
     Attribute, AttributeId, Changes, Document, Id, Metric, Precision, Scalar, ScalarType, Schema,
     Value, ValueType, Vector, VectorAttribute, WriteOutcome,
@@ -12,7 +12,6 @@ use freshet_model::{
 use proptest::prelude::*;
 
 use crate::age::Age;
-use crate::features;
 use crate::head::{Contents, Head, ReceiptsInfo};
 use crate::log::{Entry, Record, SEAL_BYTES};
 use crate::paths::Part;
@@ -92,8 +91,8 @@ fn what_earlier_builds_stored_is_read_the_same() {
     for (name, record) in [("entry", Record::Entry(entry())), ("seal", Record::Seal(POSITION))] {
         assert_eq!(Record::decode(&fixture(name, &record.encode()), POSITION), Ok(record));
     }
-    let (wordy, roster) = (wordy_entry(), roster_with(features::ALL));
-    let stored = fixture("compressed-entry", &wordy.encode_for(&roster));
+    let wordy = wordy_entry();
+    let stored = fixture("compressed-entry", &wordy.encode_compactly());
     assert_eq!(Record::decode(&stored, POSITION), Ok(wordy));
     let file = ReceiptFile { receipts: entry().receipts, object: Some(Epoch(1).object_id(3)) };
     let stored: ReceiptFile =
@@ -143,17 +142,10 @@ fn wordy_entry() -> Record {
     Record::Entry(entry)
 }
 
-fn roster_with(features: &[Feature]) -> Roster {
-    let stored = include_bytes!("../../cluster/fixtures/roster.bin");
-    let features = features.iter().map(|feature| feature.name.into()).collect();
-    Roster { features, ..envelope::decode(stored).unwrap() }
-}
-
 #[test]
-fn an_entry_is_compressed_only_once_the_feature_is_on_and_never_looks_like_a_seal() {
+fn a_compressed_entry_never_looks_like_a_seal() {
     let wordy = wordy_entry();
-    assert_eq!(wordy.encode_for(&roster_with(&[])), wordy.encode());
-    let compressed = wordy.encode_for(&roster_with(features::ALL));
+    let compressed = wordy.encode_compactly();
     assert!((SEAL_BYTES as usize + 1..1000).contains(&compressed.len()));
     assert!(Record::decode(&compressed, POSITION.next()).is_err());
 }

@@ -30,4 +30,4 @@ pub use seeds::{
     SPREADING_PERIOD, Summary, run_seed, run_seeds,
 };
 pub use tally::{Counters, Tally, unreached_marks};
-pub use wire::BALLAST_ID;
+pub use wire::{BALLAST_ID, NOISY_BALLAST_ID, noise};

@@ -20,6 +20,8 @@ pub const MARK_BYTES: usize = MARK.len() + 11;
 const ROW_LIMIT: u64 = 10_000;
 /// As the last of a batch's upserts, a row with this id or a higher one is so large that small merges leave its segment out.
 pub const BALLAST_ID: u64 = 9_900;
+/// From this id on, that ballast cannot be compressed, so the stored entry is as large.
+pub const NOISY_BALLAST_ID: u64 = 9_950;
 const BALLAST_BYTES: usize = 1_200_000;
 
 /// The header by which an attempt is matched with others.
@@ -173,7 +175,9 @@ fn write_body(batch: &Batch) -> Value {
     }
     if batch.upserts.last() >= Some(&BALLAST_ID) {
         body["schema"]["ballast"] = json!({"type": "string", "filterable": false});
-        body["upsert_rows"][batch.upserts.len() - 1]["ballast"] = "-".repeat(BALLAST_BYTES).into();
+        let is_noisy = batch.upserts.last() >= Some(&NOISY_BALLAST_ID);
+        let ballast = if is_noisy { noise(BALLAST_BYTES) } else { "-".repeat(BALLAST_BYTES) };
+        body["upsert_rows"][batch.upserts.len() - 1]["ballast"] = ballast.into();
     }
     if let Some(doomed) = batch.delete_where {
         body["delete_by_filter"] = json!(["score", "Eq", doomed]);
@@ -377,4 +381,12 @@ fn parse_row(query: &Query, value: &Value) -> Option<(u64, Row)> {
         _ => {}
     }
     (*value == expected).then_some((id, row))
+}
+
+/// So many letters, in which a log entry's compression finds nothing to save.
+pub fn noise(bytes: usize) -> String {
+    let next = |state: &u64| Some(state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1));
+    let letter =
+        |state: u64| char::from(b"AaAa"[(state >> 62) as usize] + (state >> 32) as u8 % 26);
+    std::iter::successors(Some(1), next).take(bytes).map(letter).collect()
 }

@@ -217,11 +217,6 @@ fn an_idle_node_gives_its_sponsors_up_and_then_needs_no_fence() {
 }
 
 #[test]
-fn no_sponsor_is_taken_while_an_older_build_could_join() {
-    assert!(Process::new(0, 3, roster_of(5)).propose().is_empty());
-}
-
-#[test]
 fn a_sponsor_that_has_heard_of_the_eviction_in_either_way_says_no() {
     let roster = Process::sponsored().view.roster;
     let [mut told, mut shown] = [1, 2].map(|token| Process::new(token, 0, roster.clone()));

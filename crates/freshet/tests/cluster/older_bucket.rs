@@ -168,11 +168,9 @@ async fn an_older_builds_receipts_in_another_namespace_are_damage() {
 async fn adopting_an_old_roster_turns_no_feature_off_and_no_other_on() {
     for is_floor_lost in [false, true] {
         let cluster = older_cluster().await;
+        let old = crate::verify::read(&cluster, "freshet/roster").await;
         cluster.node(0).start().await.unwrap();
-        let (client, old) =
-            (cluster.client(0), crate::verify::read(&cluster, "freshet/roster").await);
-        tool(&cluster, "features --enable format-6").await.ok();
-        cluster.node(0).restart().await.unwrap();
+        let client = cluster.client(0);
         settled(async || client.delete("cases").await).await.ok().unwrap();
         cluster.node(0).kill().await;
         plant(&cluster, "freshet/roster", Some(old)).await;
@@ -181,7 +179,7 @@ async fn adopting_an_old_roster_turns_no_feature_off_and_no_other_on() {
         }
         tool(&cluster, "adopt --force --bucket s3://freshet").await.ok();
         let listed = tool(&cluster, "features").await.ok().stdout;
-        for line in ["format-5: on", "format-6: on", "format-7: off"] {
+        for line in ["format-5: on", "format-6: on", "format-8: off"] {
             assert!(listed.contains(line), "{listed}");
         }
     }

@@ -172,11 +172,9 @@ async fn serve_whole(objects: Objects) {
     let client = cluster.client(0);
     check(&client, has_wide).await;
 
-    let newest = tool(&cluster, "features --enable format-6").await.ok();
-    assert!(newest.stdout.contains("format-5: on"), "{}", newest.stdout);
-    for feature in freshet_storage::features::ALL {
-        tool(&cluster, &format!("features --enable {}", feature.name)).await.ok();
-    }
+    let listed = tool(&cluster, "features").await.ok().stdout;
+    assert!(listed.contains("format-7: on"), "{listed}");
+    tool(&cluster, "features --enable format-8").await.ok();
     cluster.indexer(0).start().await.unwrap();
     Table::new("cases", 24).until_indexed(&client).await;
     check(&client, has_wide).await;

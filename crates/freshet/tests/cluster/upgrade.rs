@@ -9,11 +9,13 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::sync::RwLock;
 
-use crate::fixture::{BINARY, Cluster, until_true};
+use crate::fixture::{BINARY, Cluster, Folder, until_true};
 use crate::table::{Table, page_from, versions};
 use crate::tool::{tool, tool_of_build};
 use crate::verify::keys;
 
+/// What the older build lacks.
+const NEWEST: &str = freshet_storage::features::FORMAT_8.name;
 const NODES: usize = 3;
 const TENANTS: usize = 9;
 const IDS: u64 = 200;
@@ -126,43 +128,51 @@ async fn restart_as(process: &Process, binary: &str) {
     process.start().await.unwrap();
 }
 
-/// How many of the entries now in the log are compressed, and how many are there.
-async fn compressed_entries(cluster: &Cluster) -> (usize, usize) {
-    let mut keys = keys(cluster, "namespaces/").await;
-    keys.retain(|key| key.contains("/log/"));
-    let read =
-        async |key| cluster.control().get(&format!("/_control/objects/{key}")).await.unwrap();
-    let is_compressed = |body: &[u8]| body.windows(14).any(|name| name == b"compressed-log");
-    let entries = join_all(keys.iter().map(read)).await;
-    (entries.iter().filter(|entry| is_compressed(&entry.body)).count(), entries.len())
+/// The objects that mention the newest feature, other than the roster, in which members offer it.
+async fn objects_of_newest_format(cluster: &Cluster) -> Vec<String> {
+    let if_newest = async |key: String| {
+        let body = cluster.control().get(&format!("/_control/objects/{key}")).await.unwrap().body;
+        let is_newest = body.windows(NEWEST.len()).any(|name| name == NEWEST.as_bytes());
+        (is_newest && key != "freshet/roster").then_some(key)
+    };
+    join_all(keys(cluster, "").await.into_iter().map(if_newest))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 async fn upgrade(cluster: &Cluster, load: &Load, older: &str) {
-    const ENABLE: &str = "features --enable compressed-log";
     const EVERY_MEMBER: [usize; 4] = [0, 1, 2, NODES];
+    let enable = &format!("features --enable {NEWEST}");
     load.until_all_are_served().await;
     load.roll(cluster, &[0, 1], BINARY).await;
     // They are named in the order in which they joined, and they started together.
-    let refusal = tool(cluster, ENABLE).await.failed("upgrade them first: ").stderr;
+    let refusal = tool(cluster, enable).await.failed("upgrade them first: ").stderr;
     let orders = ["first: node-2, indexer-0", "first: indexer-0, node-2"];
     assert!(orders.iter().any(|names| refusal.contains(names)), "{refusal}");
     load.roll(cluster, &[2, NODES], BINARY).await;
     assert!(tool(cluster, "features").await.ok().stdout.contains("off, and every member has it"));
-    assert!(matches!(compressed_entries(cluster).await, (0, 1..)));
+    assert_eq!(objects_of_newest_format(cluster).await, [""; 0]);
+    let archive = Folder::new();
+    let archive = archive.0.path().display();
+    tool(cluster, &format!("backup --to {archive}")).await.ok();
 
     load.roll(cluster, &EVERY_MEMBER, older).await;
     tool_of_build(older, cluster, "verify", "").await.ok();
+    let restore = format!("restore --from {archive} tenant-0 --as restored");
+    tool_of_build(older, cluster, &restore, "").await.ok();
 
     load.roll(cluster, &[NODES, 2, 1, 0], BINARY).await;
-    assert!(tool(cluster, ENABLE).await.ok().stdout.contains("compressed-log: on"));
-    until_true("entries are compressed", async || compressed_entries(cluster).await.0 > 0).await;
+    assert!(tool(cluster, enable).await.ok().stdout.contains(&format!("{NEWEST}: on")));
+    load.until_all_are_served().await;
 
     let latecomer = cluster.define_node(&[]).unwrap();
     latecomer.set_binary(older);
     let refusal = latecomer.start().await.unwrap_err().to_string();
-    assert!(refusal.contains("the feature `compressed-log` is on"), "{refusal}");
+    assert!(refusal.contains(&format!("the feature `{NEWEST}` is on")), "{refusal}");
     load.roll(cluster, &[0], BINARY).await;
-    // With no indexer, compressed entries stay in the log for what follows.
+    // With no indexer, the newest entries stay in the log for what follows.
     cluster.indexer(0).kill().await;
     load.until_all_are_served().await;
     load.is_over.set(true);
@@ -180,11 +190,12 @@ async fn a_cluster_is_upgraded_rolled_back_and_upgraded_again_without_a_failed_r
     let (tables, ()) = tokio::join!(tenants, upgrade(&cluster, &load, &older));
     println!("{} writes were read back", load.rounds.iter().map(Cell::get).sum::<u64>());
 
-    let unread = tool_of_build(&older, &cluster, "verify", "").await.failed("0 damaged and 9 not");
-    assert!(unread.stdout.contains("written by a newer version"), "{unread:?}");
+    let archive = Folder::new();
+    let backup = format!("backup --to {}", archive.0.path().display());
+    tool_of_build(&older, &cluster, &backup, "").await.failed("which this build lacks");
     tool(&cluster, "verify").await.ok();
 
-    // Compressed entries are replayed from the bucket, and then indexed.
+    // Those entries are replayed from the bucket, and then indexed.
     cluster.node(NODES).set_binary(BINARY);
     cluster.restart_nodes(|node| node.wipe().unwrap()).await;
     let client = cluster.client(0);
@@ -200,6 +211,6 @@ async fn a_cluster_is_upgraded_rolled_back_and_upgraded_again_without_a_failed_r
 async fn a_new_cluster_has_every_feature_on() {
     let cluster = Cluster::start(1, &[]).await;
     let listed = tool(&cluster, "features").await.ok().stdout;
-    assert!(listed.contains("compressed-log: on") && !listed.contains(": off"), "{listed}");
+    assert!(listed.contains(&format!("{NEWEST}: on")) && !listed.contains(": off"), "{listed}");
     tool(&cluster, "features --enable teleport").await.failed("no feature `teleport`");
 }

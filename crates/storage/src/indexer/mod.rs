@@ -405,7 +405,7 @@ async fn compute_on<I: Send + Sync + 'static, T: Send + 'static>(
 
 #[cfg(test)]
 mod tests {
-    use freshet_model::{Attribute, ScalarType, Schema, ValueType};
+    use freshet_model::{ScalarType, Schema};
     use freshet_scripted::{Fate, Scripted, ms};
 
     use super::*;
@@ -430,38 +430,6 @@ mod tests {
         let (source, output) = (Name::new("a").unwrap(), Epoch(1).object_id(0));
         let work = Work { is_urgent, timeout_factor, ..work };
         Job { target: source.clone(), source, output, work, watch_period: ms(400) }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn no_large_merge_takes_its_text_index_from_an_owner_of_an_older_build() {
-        let (store, bucket) = Scripted::new();
-        let indexer = Indexer::new(store.host.clone(), bucket, 1 << 30);
-        let is_refused = async |setting: &str, rows, knows_readings, is_urgent| {
-            let mut job = job(is_urgent, 1);
-            let deletes = vec![freshet_model::Id(freshet_model::Scalar::Uint(1))];
-            let changes = vec![Changes { upserts: Vec::new(), deletes }];
-            let built = freshet_search::fold(job.output, &job.work.schema, changes, true);
-            let info = SegmentInfo { rows, ..built.unwrap().unwrap().info };
-            let text = ValueType { element: ScalarType::String, array: false };
-            let text = Attribute {
-                full_text_search: Some(setting.into()),
-                ..Attribute::new("text", text)
-            };
-            job.work.schema = Arc::new(Schema::new(ScalarType::Uint, vec![], vec![text]));
-            job.work.inputs = Inputs::Segments(vec![(info, Default::default())]);
-            job.work.knows_readings = knows_readings;
-            // Any other fails for want of its input.
-            matches!(
-                indexer.run_if_possible(job).await,
-                Err(JobError::Failed(Error::Unavailable(_)))
-            )
-        };
-        let legal = r#"{"tokenizer": "legal"}"#;
-        assert!(is_refused(legal, 150_000, false, false).await);
-        assert!(!is_refused(legal, 150_000, true, false).await);
-        assert!(!is_refused(legal, 150_000, false, true).await);
-        assert!(!is_refused(legal, 1000, false, false).await);
-        assert!(!is_refused(r#"{"stemming": true}"#, 150_000, false, false).await);
     }
 
     #[tokio::test(start_paused = true)]

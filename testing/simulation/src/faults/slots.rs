@@ -24,10 +24,7 @@ impl Strike {
             let slots = world.storage.whole_slots(&self.name());
             if let Some(&last) = slots.last() {
                 let (slot, side) = (dice.pick(&[last, dice.pick(&slots)]), dice.pick(&Side::BOTH));
-                // During an upgrade, a seal may get two keys in an epoch whose slots have only one that counts.
-                if self.head().is_some_and(|head| head.mirrors(slot.epoch)) {
-                    self.spoil(slot, side);
-                }
+                self.spoil(slot, side);
             }
             sleep(dice.span(ms(400))).await;
         }

@@ -203,7 +203,7 @@ impl Workload {
         let mut nodes = self.client.fleet.followers(&namespace);
         nodes.push(self.choose_node(&namespace));
         let node = if nodes.len() > 1 { dice.pick(&nodes) } else { nodes[0] };
-        if self.plan().goes_back() && self.can_undo() && dice.chance(0.3) {
+        if self.plan().goes_back() && dice.chance(0.3) {
             return self.read_with_stamp(node, &namespace).await;
         }
         self.read(node, &namespace).await;
@@ -304,7 +304,6 @@ impl Workload {
                 let (template, contents) = self.frozen.lock()[0].clone();
                 return self.submit(namespace, Operation::Copy(template, contents), via).await;
             }
-            Action::Undelete if !self.can_undo() => return,
             Action::Undelete => return self.delete_and_undo(namespace).await,
             Action::Purge => return self.purge(namespace).await,
             Action::BackUp => return self.back_up(namespace).await,

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_model::request::parse_datetime;
-use freshet_storage::features::FORMAT_6;
 use tokio::time::sleep;
 
 use super::Workload;
@@ -64,14 +63,6 @@ impl Past {
 }
 
 impl Workload {
-    /// Whether `format-6` is on, and every running node knows it. Until then no past is promised.
-    pub(super) fn can_undo(&self) -> bool {
-        let fleet = &self.client.fleet;
-        let mut clusters = fleet.node_addresses().into_iter().filter_map(|it| fleet.cluster(it));
-        fleet.world.storage.roster().is_some_and(|it| it.is_on(FORMAT_6))
-            && clusters.all(|it| it.view().roster.is_on(FORMAT_6))
-    }
-
     /// Reads every row, and remembers that with its commit stamp.
     pub(super) async fn read_with_stamp(&self, node: usize, namespace: &str) {
         let (client, began) = (&self.client, self.client.moment());

@@ -235,7 +235,7 @@ fn a_key_that_is_refused_only_as_an_entry_is_repaired_is_not_taken_for_damage() 
 }
 
 #[test]
-fn a_hold_that_only_its_mark_shows_is_not_restored_where_that_would_be_lost() {
+fn nothing_is_restored_into_a_cluster_that_could_misread_it() {
     tell(
         |_| {},
         async |client| {
@@ -250,8 +250,8 @@ fn a_hold_that_only_its_mark_shows_is_not_restored_where_that_would_be_lost() {
             let (archive, transport) = (&archive, &*world.transport(0));
             let transfers = &Transfers::new(archive.host.clone(), 4 << 20);
             let restorer = Restorer { archive, bucket, transport, transfers, rekeys: &[] };
-            let restored = restorer.restore(1, &lines, Name::clone).await.unwrap();
-            assert!(matches!(restored[..], [Err(Error::Invalid(_)), Ok(_)]), "{restored:?}");
+            let restored = restorer.restore(1, &lines, Name::clone).await;
+            assert!(matches!(restored, Err(Error::Invalid(_))), "{restored:?}");
         },
     );
 }

@@ -115,12 +115,6 @@ fn second_trip_of_a_probe(fleet: &Fleet) -> Duration {
     if fleet.plan.lease.is_zero() { ms(200) } else { Duration::ZERO }
 }
 
-/// For a cluster in which log slots still have one key.
-fn without_mirrors(plan: &mut Plan) {
-    let place = features::ALL.iter().position(|it| *it == features::FORMAT_6);
-    plan.features = &features::ALL[..place.unwrap()];
-}
-
 /// For a cluster that collects a deleted namespace at once.
 fn without_undo(plan: &mut Plan) {
     plan.settings.retention = Some(Duration::ZERO);

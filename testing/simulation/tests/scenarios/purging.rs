@@ -157,18 +157,6 @@ async fn die_without_a_marker(client: &Client) {
     sleep(ms(1_000)).await;
 }
 
-#[test]
-fn an_owner_that_dies_before_its_marker_is_saved_leaves_no_entry_behind() {
-    let adjust = |plan: &mut Plan| {
-        purge_soon(plan);
-        without_mirrors(plan);
-    };
-    tell(adjust, async |client| {
-        die_without_a_marker(client).await;
-        expect_purge(client).await;
-    });
-}
-
 /// That entry is sent beside the marker. Its row must not stay in a namespace that no listing shows.
 #[test]
 fn a_mirrored_entry_that_it_leaves_is_indexed_and_listed_unprompted() {

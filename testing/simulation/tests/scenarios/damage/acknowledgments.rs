@@ -210,11 +210,7 @@ fn a_write_outlasts_lost_replies_about_its_floor() {
 #[test]
 fn a_follower_shows_no_entry_that_only_the_floor_mentions() {
     tell(
-        |plan| {
-            plan.indexers = 0;
-            // Only an entry with one key waits for its floor.
-            without_mirrors(plan);
-        },
+        |plan| plan.indexers = 0,
         async |client| {
             let world = &client.fleet.world;
             let (owner, follower) = create_with_follower(client).await;
@@ -311,7 +307,7 @@ fn a_floor_that_is_lost_or_damaged_under_its_owner_fails_no_write() {
             assert_ne!(storage.read(FLOOR), body);
         }
     };
-    tell(without_mirrors, async |client| story(client, Duration::ZERO).await);
+    tell(|_| {}, async |client| story(client, Duration::ZERO).await);
     tell(|_| {}, async |client| story(client, FLOOR_LAG * 2).await);
 }
 

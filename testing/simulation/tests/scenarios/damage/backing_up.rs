@@ -8,18 +8,16 @@ use super::*;
 
 /// Two owners log four entries each. Their floor is then lost, and `harm` gets the objects as the first left them.
 fn back_up_after(has_mirrors: bool, harm: impl FnOnce(&Rig, Objects)) -> Taken {
-    let adjust = |plan: &mut Plan| {
-        plan.indexers = 0;
-        if !has_mirrors {
-            without_mirrors(plan);
-        }
-    };
+    let adjust = |plan: &mut Plan| plan.indexers = 0;
     let story = async |rig: &Rig| {
         rig.append(NAME, 0..4).await;
         let older = rig.objects();
         rig.restart_node().await;
         rig.append(NAME, 4..8).await;
         rig.kill_all_and_let_requests_land().await;
+        if !has_mirrors {
+            rig.lose_mirrors().await;
+        }
         rig.replace("floors/tenant", None);
         harm(rig, older);
         let computer = Computer::new(&rig.world, "operator", Default::default());

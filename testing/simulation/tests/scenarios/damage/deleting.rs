@@ -185,30 +185,6 @@ fn a_namespace_that_was_deleted_without_being_loaded_comes_back_whole() {
 }
 
 #[test]
-fn a_deletion_straight_after_undo_is_turned_on_can_be_undone() {
-    let older = tell_adjusted(0, &Objects::new(), without_mirrors, async |rig| {
-        rig.fleet.stop(NODE).await;
-        rig.fleet.stop(NODE + 1).await;
-        rig.objects()
-    });
-    let (older, as_by_default) =
-        (older.unwrap(), |plan: &mut Plan| plan.settings = Default::default());
-    for seed in 0..24 {
-        let told = tell_adjusted(seed, &older, as_by_default, async |rig| {
-            rig.append(NAME, 0..3).await;
-            rig.world.storage.set_weather(Weather::fair(1..=2));
-            let (rows, host) = (rig.rows(NAME).await, rig.fleet.computer(NODE).unwrap().host());
-            let bucket = rig.world.bucket(OPERATOR, &host);
-            freshet_cluster::turn_on(&host, &bucket, features::FORMAT_6).await.unwrap();
-            assert_eq!(rig.delete(NAME).await, 200);
-            let undelete = rig.call("POST", "/v1/namespaces/tenant/undelete", json!({}), None);
-            assert_eq!((undelete.await.0, rig.rows(NAME).await), (200, rows));
-        });
-        told.unwrap();
-    }
-}
-
-#[test]
 fn a_second_deletion_that_drops_lost_receipts_leaves_the_first_to_be_undone() {
     let as_by_default = |plan: &mut Plan| plan.settings = Default::default();
     let told = tell_adjusted(0, &Objects::new(), as_by_default, async |rig| {
@@ -276,24 +252,4 @@ fn a_purge_ends_the_loan_of_a_hold_that_was_removed_by_hand_but_not_of_one_that_
             assert_eq!(rig.keys("namespaces/tenant/segments/").is_empty(), is_removed);
         });
     }
-}
-
-/// A build without `format-7` refuses a head whose loan has that field.
-#[test]
-fn a_loan_names_no_origin_until_format_7_is_on() {
-    let place = features::ALL.iter().position(|it| *it == features::FORMAT_7).unwrap();
-    let without_it = |plan: &mut Plan| plan.features = &features::ALL[..place];
-    let told = tell_adjusted(0, &Objects::new(), without_it, async |rig| {
-        rig.append(NAME, 0..3).await;
-        rig.index(NAME).await;
-        let _copies = rig.world.hold_segments(NODE);
-        let hold = json!({"branch_from_namespace": NAME, "read_only": true});
-        assert_eq!(rig.call("POST", "/v2/namespaces/held", hold, None).await.0, 200);
-        let head =
-            freshet_storage::head::Head::decode(&rig.world.storage.read("heads/tenant").unwrap())
-                .unwrap();
-        let loans = head.restore_points.all().iter().filter_map(|it| it.loan.as_ref());
-        assert_eq!(Vec::from_iter(loans.map(|it| it.origin)), [None]);
-    });
-    told.unwrap();
 }

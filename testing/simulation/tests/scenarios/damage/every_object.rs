@@ -187,12 +187,13 @@ async fn delete_and_load_again(rig: &Rig, shape: Shape) {
 
 /// `kinds` are those that the shape must have among its objects.
 fn try_all(shape: Shape, kinds: &[&str]) {
-    try_all_adjusted(|_| {}, shape, kinds);
+    try_all_stored_as(|objects| objects, shape, kinds);
 }
 
-fn try_all_adjusted(adjust: fn(&mut Plan), shape: Shape, kinds: &[&str]) {
-    let sound = tell_adjusted(0, &Objects::new(), adjust, async |rig| build(rig, shape).await);
-    let sound = sound.unwrap();
+fn try_all_stored_as(form: fn(Objects) -> Objects, shape: Shape, kinds: &[&str]) {
+    let Sound { objects, earlier, rows } = tell_afresh(async |rig| build(rig, shape).await);
+    let sound =
+        Sound { objects: form(objects), earlier: earlier.into_iter().map(form).collect(), rows };
     let keys =
         Vec::from_iter(sound.objects.keys().filter(|key| key.contains(NAME) && !is_mirror(key)));
     assert!(kinds.iter().all(|it| keys.iter().any(|key| kind(key) == *it)), "{keys:?}");
@@ -206,11 +207,11 @@ fn try_all_adjusted(adjust: fn(&mut Plan), shape: Shape, kinds: &[&str]) {
                 objects.extend(body.clone().map(|body| (key, body)));
             }
             let put_back = async |rig: &Rig| use_and_put_back(rig, &sound, shape, key).await;
-            let mut told = tell_adjusted(1, &objects, adjust, put_back);
+            let mut told = tell_from(1, &objects, put_back);
             // A deletion is a swap of the head, so it needs one.
             if told.is_ok() && kind(key) != "heads" {
                 let delete = async |rig: &Rig| delete_and_load_again(rig, shape).await;
-                told = tell_adjusted(1, &objects, adjust, delete);
+                told = tell_from(1, &objects, delete);
             }
             failures.extend(told.err().map(|reason| format!("{key}, {harm}: {reason}")));
         }
@@ -233,7 +234,7 @@ fn no_damage_to_a_namespace_with_a_sealed_tail_misleads_or_destroys() {
 
 #[test]
 fn no_damage_to_a_namespace_whose_slots_have_one_key_misleads_or_destroys() {
-    try_all_adjusted(without_mirrors, Shape::Sealed, &["log", "segments"]);
+    try_all_stored_as(without_mirrors, Shape::Sealed, &["log", "segments"]);
 }
 
 #[test]

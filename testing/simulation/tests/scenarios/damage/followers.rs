@@ -2,8 +2,9 @@
 
 use freshet_governor::Gauge;
 
+use freshet_simulation::{NOISY_BALLAST_ID, noise};
+
 use super::*;
-use crate::followers::edit_roster;
 
 const FLOOR: &str = "floors/tenant";
 
@@ -78,9 +79,8 @@ async fn lose_a_run(client: &Client, owner: usize, length: u64, last: Operation)
 #[test]
 fn a_follower_notices_a_run_of_lost_entries() {
     // A peek does not read all of a large entry.
-    for (length, last) in [(2, 19), (18, 19), (1, BALLAST_ID), (2, BALLAST_ID)] {
+    for (length, last) in [(2, 19), (18, 19), (1, NOISY_BALLAST_ID), (2, NOISY_BALLAST_ID)] {
         tell_of_deaf_follower(async |client, owner, follower| {
-            edit_roster(client, |roster| roster.features.clear());
             sleep(ms(2_000)).await;
             lose_a_run(client, owner, length, upsert(client, [last], 1)).await;
             for _ in 0..3 {
@@ -165,7 +165,6 @@ async fn answers_beside_a_large_entry(
     memory_bytes: u64,
 ) -> bool {
     let world = &client.fleet.world;
-    edit_roster(client, |roster| roster.features.clear());
     succeed(client, owner, upsert(client, [BALLAST_ID], 1)).await;
     succeed(client, owner, remove(0)).await;
     for _ in 0..3 {
@@ -179,7 +178,7 @@ async fn answers_beside_a_large_entry(
     });
     let _held = has_overtaken.then(|| world.hold_append(owner, slot(NAME, 1, 3)));
     client.try_once(owner, NAME, remove(1), ms(1_000)).await;
-    let patch = json!({"patch_rows": [{"id": BALLAST_ID, "ballast": "-".repeat(6_000_000)}]});
+    let patch = json!({"patch_rows": [{"id": BALLAST_ID, "ballast": noise(6_000_000)}]});
     let write = client.status_of(owner, "POST", format!("/v2/namespaces/{NAME}"), patch);
     let _ = tokio::time::timeout(ms(1_000), write).await;
     assert!(world.storage.read(&slot(NAME, 1, 4)).unwrap().len() > 6_000_000);

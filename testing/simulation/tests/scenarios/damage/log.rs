@@ -84,11 +84,11 @@ fn one_bad_reply_for_a_seal_or_an_entry_fails_nothing() {
 
 #[test]
 fn a_damaged_seal_can_be_put_back() {
-    let told = tell_adjusted(0, &Objects::new(), without_mirrors, async |rig| {
+    tell_afresh(async |rig| {
         let seal = take_over_once(rig).await;
+        rig.lose_mirrors().await;
         rig.survive(&[(&seal, Some(flipped(&rig.objects()[&seal], 60)))]).await;
     });
-    told.unwrap();
 }
 
 #[test]
@@ -285,8 +285,8 @@ fn a_frozen_and_deposed_owner_acknowledges_nothing_after_a_lost_seal() {
 }
 
 /// What is answered once the last entry is lost, whose owner died so long `after` it acknowledged that.
-fn rows_without_the_last_entry(adjust: fn(&mut Plan), after: Duration) -> Rows {
-    let told = tell_adjusted(0, &Objects::new(), adjust, async |rig| {
+fn rows_without_the_last_entry(after: Duration) -> Rows {
+    tell_afresh(async |rig| {
         rig.kill_indexer();
         rig.append(NAME, 0..2).await;
         sleep(after).await;
@@ -294,23 +294,17 @@ fn rows_without_the_last_entry(adjust: fn(&mut Plan), after: Duration) -> Rows {
         assert!(rig.replace(&slot(NAME, 1, 1), None).is_some());
         rig.restart_node().await;
         rig.rows(NAME).await
-    });
-    told.unwrap()
-}
-
-#[test]
-fn the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it() {
-    assert_eq!(rows_without_the_last_entry(without_mirrors, ms(0)), Err(500));
+    })
 }
 
 #[test]
 fn the_loss_of_both_keys_of_an_entry_is_noticed_once_the_floor_has_followed() {
-    assert_eq!(rows_without_the_last_entry(|_| {}, FLOOR_LAG), Err(500));
+    assert_eq!(rows_without_the_last_entry(FLOOR_LAG), Err(500));
 }
 
 #[test]
 fn the_loss_of_both_keys_of_an_entry_is_noticed_if_its_owner_died_as_it_acknowledged_it() {
-    assert_eq!(rows_without_the_last_entry(|_| {}, ms(0)), Err(500));
+    assert_eq!(rows_without_the_last_entry(ms(0)), Err(500));
 }
 
 /// The bucket is then exactly what it would be had the owner died before it sent the entry.

@@ -1,6 +1,5 @@
 //! The loss of one of a slot's two keys costs nothing.
 
-use freshet_cluster::{FORMAT_6, turn_on};
 use freshet_storage::log::seal;
 use freshet_storage::position::Epoch;
 
@@ -130,22 +129,12 @@ fn a_late_entry_in_place_of_one_lost_seal_never_counts_and_the_other_seal_stays(
 }
 
 #[test]
-fn an_epoch_gains_its_mirrors_midway_once_the_feature_is_on() {
-    let older = tell_adjusted(0, &Objects::new(), without_mirrors, async |rig| {
-        rig.fleet.stop(NODE).await;
-        rig.fleet.stop(NODE + 1).await;
-        rig.objects()
-    });
-    let told = tell_from(1, &older.unwrap(), async |rig| {
+fn a_log_whose_slots_have_one_key_gains_mirrors_with_its_next_owner() {
+    tell_afresh(async |rig| {
         rig.kill_indexer();
-        rig.append(NAME, 0..3).await;
-        let host = rig.fleet.computer(NODE).unwrap().host();
-        turn_on(&host, &rig.world.bucket(OPERATOR, &host), FORMAT_6).await.unwrap();
-        rig.append(NAME, 3..6).await;
-        assert!(rig.keys("namespaces/tenant/log/mirror/").is_empty(), "no head says so yet");
-        for is_read_only in [true, false] {
-            assert_eq!(rig.set_read_only(NAME, is_read_only).await, 200);
-        }
+        rig.append(NAME, 0..6).await;
+        rig.lose_mirrors().await;
+        rig.restart_node().await;
         rig.append(NAME, 6..9).await;
         assert_eq!(rig.verify().await[0].lost_safeguards, [""; 0]);
         let (expected, last) = (rig.rows(NAME).await, rig.slots().pop_last());
@@ -154,7 +143,6 @@ fn an_epoch_gains_its_mirrors_midway_once_the_feature_is_on() {
         assert_eq!(rig.rows(NAME).await, expected);
         assert_eq!(expected.unwrap()[8]["id"], 8);
     });
-    told.unwrap();
 }
 
 #[test]

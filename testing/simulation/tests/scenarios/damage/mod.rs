@@ -81,6 +81,18 @@ fn tell_afresh<T>(story: impl AsyncFnOnce(&Rig) -> T) -> T {
     tell_from(0, &Objects::new(), story).unwrap_or_else(|reason| panic!("{reason}"))
 }
 
+/// What a build from before `format-6` would have stored: each slot has one key, and no head records
+/// where an epoch ended.
+fn without_mirrors(mut objects: Objects) -> Objects {
+    objects.retain(|key, _| !is_mirror(key));
+    for (_, body) in objects.iter_mut().filter(|(key, _)| key.starts_with("heads/")) {
+        let mut head = freshet_storage::head::Head::decode(body).unwrap();
+        (head.mirroring, head.log_ends) = Default::default();
+        *body = head.encode();
+    }
+    objects
+}
+
 /// Creates the namespace, and lets another node come to follow it. Gives the owner and that node.
 async fn create_with_follower(client: &Client) -> (usize, usize) {
     let (owner, follower) = create(client).await;
@@ -93,6 +105,15 @@ async fn create_with_follower(client: &Client) -> (usize, usize) {
 const IMPORT_KEY: &str = "load";
 
 impl Rig {
+    /// Kills every process, and leaves the bucket [`without_mirrors`].
+    async fn lose_mirrors(&self) {
+        self.kill_all_and_let_requests_land().await;
+        let older = without_mirrors(self.objects());
+        for key in self.objects().keys() {
+            self.world.storage.overwrite_one(key, older.get(key).cloned());
+        }
+    }
+
     /// Through the first node that runs. Resends for a while as long as the answer is a 503.
     /// A repeat that is taken for a duplicate is sent again as an SDK would send it. One with no key that
     /// meets a gap in the receipts may be sent again with a key, as if it had been deferred.

@@ -36,11 +36,11 @@ fn what_an_older_owner_has_collected_of_a_copys_restore_point_is_no_damage() {
     use freshet_storage::head::{Head, past::Past, restore_points::RestorePoint};
     use freshet_storage::retention::copies::CopyId;
 
-    let told = tell_adjusted(0, &Objects::new(), without_mirrors, async |rig| {
+    tell_afresh(async |rig| {
         rig.append(NAME, 0..3).await;
         rig.index(NAME).await;
         sleep(ms(120_000)).await;
-        rig.kill_all_and_let_requests_land().await;
+        rig.lose_mirrors().await;
         let mut head = Head::decode(&rig.world.storage.read("heads/tenant").unwrap()).unwrap();
         let (contents, log) = (head.contents.clone().unwrap().into(), [head.epoch.start()]);
         let (properties, purging, old_entries) = Default::default();
@@ -54,7 +54,6 @@ fn what_an_older_owner_has_collected_of_a_copys_restore_point_is_no_damage() {
         let found = rig.verify().await.remove(0);
         assert!(found.damage.is_empty() && found.lost_history.is_empty(), "{found:?}");
     });
-    told.unwrap();
 }
 
 #[test]
