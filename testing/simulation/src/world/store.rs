@@ -334,7 +334,7 @@ impl World {
     }
 
     /// Saves the next version of the roster, if there is one.
-    pub(crate) fn change_roster(&self, change: impl FnOnce(&mut Roster)) {
+    pub fn change_roster(&self, change: impl FnOnce(&mut Roster)) {
         let Some(mut roster) = self.storage.roster() else { return };
         change(&mut roster);
         roster.version.0 += 1;

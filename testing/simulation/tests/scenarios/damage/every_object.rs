@@ -4,6 +4,8 @@
 //! object and no other namespace, and both of the guide's repairs must work. A log slot is harmed under
 //! both of its keys at once.
 
+use std::convert::identity;
+
 use freshet_cluster::ROSTER_FLOOR_KEY;
 
 use super::*;
@@ -187,11 +189,18 @@ async fn delete_and_load_again(rig: &Rig, shape: Shape) {
 
 /// `kinds` are those that the shape must have among its objects.
 fn try_all(shape: Shape, kinds: &[&str]) {
-    try_all_stored_as(|objects| objects, shape, kinds);
+    try_all_adjusted(|_| {}, identity, shape, kinds);
 }
 
-fn try_all_stored_as(form: fn(Objects) -> Objects, shape: Shape, kinds: &[&str]) {
-    let Sound { objects, earlier, rows } = tell_afresh(async |rig| build(rig, shape).await);
+/// `form` turns each bucket into the one that is harmed.
+fn try_all_adjusted(
+    adjust: fn(&mut Plan),
+    form: fn(Objects) -> Objects,
+    shape: Shape,
+    kinds: &[&str],
+) {
+    let Sound { objects, earlier, rows } =
+        tell_adjusted(0, &Objects::new(), adjust, async |rig| build(rig, shape).await).unwrap();
     let sound =
         Sound { objects: form(objects), earlier: earlier.into_iter().map(form).collect(), rows };
     let keys =
@@ -207,11 +216,11 @@ fn try_all_stored_as(form: fn(Objects) -> Objects, shape: Shape, kinds: &[&str])
                 objects.extend(body.clone().map(|body| (key, body)));
             }
             let put_back = async |rig: &Rig| use_and_put_back(rig, &sound, shape, key).await;
-            let mut told = tell_from(1, &objects, put_back);
+            let mut told = tell_adjusted(1, &objects, adjust, put_back);
             // A deletion is a swap of the head, so it needs one.
             if told.is_ok() && kind(key) != "heads" {
                 let delete = async |rig: &Rig| delete_and_load_again(rig, shape).await;
-                told = tell_from(1, &objects, delete);
+                told = tell_adjusted(1, &objects, adjust, delete);
             }
             failures.extend(told.err().map(|reason| format!("{key}, {harm}: {reason}")));
         }
@@ -234,7 +243,7 @@ fn no_damage_to_a_namespace_with_a_sealed_tail_misleads_or_destroys() {
 
 #[test]
 fn no_damage_to_a_namespace_whose_slots_have_one_key_misleads_or_destroys() {
-    try_all_stored_as(without_mirrors, Shape::Sealed, &["log", "segments"]);
+    try_all_adjusted(|_| {}, without_mirrors, Shape::Sealed, &["log", "segments"]);
 }
 
 #[test]
@@ -254,7 +263,7 @@ fn no_damage_to_a_deleted_namespace_misleads_or_destroys() {
 
 #[test]
 fn no_damage_to_a_deleted_and_collected_namespace_misleads_or_destroys() {
-    try_all_adjusted(without_undo, Shape::Deleted, &["heads", "receipts"]);
+    try_all_adjusted(without_undo, identity, Shape::Deleted, &["heads", "receipts"]);
 }
 
 /// No process starts on a damaged roster, so that is left to the tests of real processes.
@@ -265,7 +274,7 @@ fn no_damage_to_the_rosters_floor_fails_a_request() {
         let mut objects = sound.objects.clone();
         objects.remove(ROSTER_FLOOR_KEY);
         objects.extend(body.map(|body| (ROSTER_FLOOR_KEY.into(), body)));
-        let told = tell_from(1, &objects, async |rig| {
+        let told = tell_adjusted(1, &objects, adjust, async |rig| {
             assert_eq!([rig.rows(NAME).await, rig.rows(TWIN).await], sound.rows);
             assert_eq!(rig.try_write(NAME, &[EXTRA], &[], None).await, 200);
             rig.restart_node().await;
