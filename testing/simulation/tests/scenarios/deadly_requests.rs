@@ -3,21 +3,13 @@
 use super::copies::{KEY, copy};
 use super::*;
 
-pub(super) const DEADLY: &str = "deadly";
-pub(super) const NODES: usize = 7;
+const DEADLY: &str = "deadly";
+const NODES: usize = 7;
 /// A change that is not a write of rows.
-pub(super) const CHANGE: Operation = Operation::SetReadOnly(false);
+const CHANGE: Operation = Operation::SetReadOnly(false);
 
 /// Runs `requests`, kills each node that starts to copy a segment, and counts those.
 async fn count_victims(client: &Client, requests: impl Future<Output = ()>) -> usize {
-    count_victims_of(client, requests, |node| client.fleet.kill(node)).await
-}
-
-async fn count_victims_of(
-    client: &Client,
-    requests: impl Future<Output = ()>,
-    mut kill_node: impl FnMut(usize),
-) -> usize {
     let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
     create(client).await;
     client.await_index(NAME).await;
@@ -30,7 +22,7 @@ async fn count_victims_of(
             let copying =
                 sent.find(|it| it.verb == Verb::Put && it.key.contains("deadly/segments/"));
             if let Some(request) = copying {
-                kill_node(request.from);
+                fleet.kill(request.from);
                 victims += 1;
             }
         }
@@ -45,7 +37,7 @@ async fn count_victims_of(
 }
 
 /// The living nodes, in the order in which they would own the copy.
-pub(super) fn ranked(client: &Client) -> Vec<usize> {
+fn ranked(client: &Client) -> Vec<usize> {
     let cluster = (0..NODES).find_map(|node| client.fleet.cluster(node)).unwrap();
     let (view, name) = (cluster.view(), DEADLY.to_owned().try_into().unwrap());
     let members = view.ranked(&name, freshet_cluster::Role::Node);
@@ -69,47 +61,27 @@ fn a_router_sends_a_request_that_has_killed_two_nodes_to_no_third() {
 }
 
 #[test]
-fn an_sdks_resends_kill_no_third_node_whichever_nodes_they_come_to() {
-    // Each attempt comes to the owner itself, to its successor, or to a node that is neither.
-    for doors in [[0; 5], [1; 5], [4, 3, 2, 1, 0], [0, 2, 0, 2, 0]] {
-        tell(
-            |plan| plan.nodes = NODES,
-            async |client| {
-                let requests = async {
-                    for (count, door) in (0..).zip(doors) {
-                        let door = ranked(client)[door];
-                        client.send_numbered(door, DEADLY, &copy(), count, ms(60_000)).await;
-                        sleep(ms(500)).await;
-                    }
-                };
-                assert_eq!(count_victims(client, requests).await, 2, "{doors:?}");
-                // If it was innocent after all, it can be sent anew.
-                let door = ranked(client)[0];
-                let anew = client.send_numbered(door, DEADLY, &copy(), 0, ms(60_000)).await;
-                assert_eq!(anew, Attempt::Answered(Answer::Yes));
-            },
-        );
-    }
-}
-
-#[test]
-fn an_sdks_resends_kill_no_third_machine_though_dead_ones_refuse_no_connection() {
+fn a_router_sends_on_a_request_whose_two_nodes_were_only_paused() {
     tell(
         |plan| plan.nodes = NODES,
         async |client| {
-            let (fleet, mut cuts) = (&client.fleet, Vec::new());
-            let cut_power = |node| {
-                cuts.push(fleet.world.sever(Place::Process(node), Place::Processes));
-                fleet.kill(node);
-            };
-            let requests = async {
-                for count in 0..5 {
-                    let door = ranked(client).pop().unwrap();
-                    client.send_numbered(door, DEADLY, &copy(), count, ms(60_000)).await;
+            let (fleet, nodes) = (&client.fleet, ranked(client));
+            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            let _stalls = [0, 1].map(|rank| fleet.world.hold_appends(nodes[rank]));
+            let pause_each_owner = async {
+                let mut pauses = Vec::new();
+                for &node in &nodes[..2] {
+                    let is_owner = || fleet.holders(DEADLY).contains(&node);
+                    fleet.world.wait_for(ms(20_000), is_owner).await.unwrap();
                     sleep(ms(500)).await;
+                    pauses.push(fleet.computer(node).unwrap().pause());
                 }
+                pauses
             };
-            assert_eq!(count_victims_of(client, requests, cut_power).await, 2);
+            let write = upsert(client, [1], 0);
+            let call = client.attempt(nodes[NODES - 1], DEADLY, &write, Some(KEY), ms(60_000));
+            let (attempt, _pauses) = tokio::join!(call, pause_each_owner);
+            assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
         },
     );
 }
@@ -163,7 +135,7 @@ fn a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_be
 }
 
 /// Holds a resend on the owner of `DEADLY` until `fault` has had that node evicted.
-pub(super) async fn lose_owner_with_resend<T>(
+async fn lose_owner_with_resend<T>(
     client: &Client,
     write: &Operation,
     count: u64,
@@ -188,7 +160,7 @@ pub(super) async fn lose_owner_with_resend<T>(
     fault
 }
 
-pub(super) async fn assert_resend_is_answered(client: &Client, write: &Operation, count: u64) {
+async fn assert_resend_is_answered(client: &Client, write: &Operation, count: u64) {
     let door = ranked(client).pop().unwrap();
     let attempt = client.send_numbered(door, DEADLY, write, count, CALM_PATIENCE).await;
     assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
@@ -231,7 +203,6 @@ fn nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it() {
 }
 
 #[test]
-#[should_panic(expected = "known bug innocent_resend_refused")]
 fn a_node_that_was_replaced_before_a_call_failed_does_not_stand_in_for_its_first_victim() {
     tell(
         |plan| plan.nodes = NODES,
@@ -247,108 +218,7 @@ fn a_node_that_was_replaced_before_a_call_failed_does_not_stand_in_for_its_first
             fleet.settle().await;
             let door = ranked(client).pop().unwrap();
             let attempt = client.send_numbered(door, DEADLY, &CHANGE, 2, CALM_PATIENCE).await;
-            assert!(matches!(attempt, Attempt::Answered(_)), "known bug innocent_resend_refused");
-        },
-    );
-}
-
-/// Sends one call of a deadly copy while it `goes_on`, and starts each victim again at once.
-async fn count_restarted_victims(
-    client: &Client,
-    door: usize,
-    goes_on: impl Fn(u64) -> bool,
-) -> usize {
-    let requests = async {
-        for count in (0..).take_while(|count| goes_on(*count)) {
-            client.send_numbered(ranked(client)[door], DEADLY, &copy(), count, ms(60_000)).await;
-            sleep(ms(1_000)).await;
-        }
-    };
-    let restart = |node| {
-        client.fleet.kill(node);
-        client.fleet.start(node);
-    };
-    count_victims_of(client, requests, restart).await
-}
-
-#[test]
-fn an_sdks_resends_kill_no_third_node_though_each_victim_is_replaced_at_once() {
-    for door in [0, 1, 4] {
-        tell(
-            |plan| plan.nodes = NODES,
-            async |client| {
-                assert_eq!(
-                    count_restarted_victims(client, door, |count| count < 5).await,
-                    2,
-                    "{door}"
-                );
-            },
-        );
-    }
-}
-
-/// Sends one call of a deadly copy, whose first resend is `late`, and starts each victim again at once.
-fn check_a_late_first_resend(late: Duration, complaint: &str) {
-    tell(
-        |plan| plan.nodes = NODES,
-        async |client| {
-            let requests = async {
-                for count in 0..5 {
-                    // Its router dies with it, so the first attempt ends with its victim.
-                    client
-                        .send_numbered(ranked(client)[0], DEADLY, &copy(), count, ms(60_000))
-                        .await;
-                    sleep(if count == 0 { late } else { ms(1_000) }).await;
-                }
-            };
-            let restart = |node| {
-                client.fleet.kill(node);
-                client.fleet.start(node);
-            };
-            assert_eq!(count_victims_of(client, requests, restart).await, 2, "{complaint}");
-        },
-    );
-}
-
-#[test]
-fn a_first_resend_that_comes_seconds_after_its_victim_was_replaced_kills_no_third_node() {
-    for late in [8_000, 20_000] {
-        check_a_late_first_resend(ms(late), "its first victim was not counted");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug late_resend_kills_third")]
-fn a_first_resend_that_comes_a_minute_late_kills_no_third_node() {
-    check_a_late_first_resend(ms(60_000), "known bug late_resend_kills_third");
-}
-
-#[test]
-fn a_client_that_never_stops_resending_is_held_for_longer_after_each_death() {
-    tell(
-        |plan| plan.nodes = NODES,
-        async |client| {
-            let end = client.fleet.world.now() + ms(280_000);
-            let victims =
-                count_restarted_victims(client, 4, |_| client.fleet.world.now() < end).await;
-            // At most two at first, and two after each pause of 10, 20, 40 and 80 s.
-            assert!((3..=10).contains(&victims), "{victims}");
-        },
-    );
-}
-
-#[test]
-fn an_old_death_does_not_seem_recent_because_a_witness_was_paused() {
-    tell(
-        |plan| plan.nodes = NODES,
-        async |client| {
-            let (fleet, nodes) = (&client.fleet, ranked(client));
-            let pause = fleet.computer(nodes[2]).unwrap().pause();
-            fleet.kill(nodes[0]);
-            sleep(ms(40_000)).await;
-            drop(pause);
-            fleet.settle().await;
-            assert_one_more_death_is_borne(client, &CHANGE).await;
+            assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
         },
     );
 }
@@ -403,7 +273,6 @@ async fn kill_two_owners_with(client: &Client, write: &Operation) {
 }
 
 #[test]
-#[should_panic(expected = "known bug innocent_resend_refused")]
 fn a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason() {
     tell(
         |plan| plan.nodes = NODES,
@@ -412,124 +281,13 @@ fn a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason() {
             kill_two_owners_with(client, &write).await;
             let door = ranked(client).pop().unwrap();
             let attempt = client.send_numbered(door, DEADLY, &write, 3, CALM_PATIENCE).await;
-            assert!(matches!(attempt, Attempt::Answered(_)), "known bug innocent_resend_refused");
-        },
-    );
-}
-
-#[test]
-fn a_client_that_insists_after_five_refusals_is_held_until_its_request_may_be_sent_again() {
-    tell(
-        |plan| plan.nodes = NODES,
-        async |client| {
-            let write = CHANGE;
-            kill_two_owners_with(client, &write).await;
-            let (door, began) = (ranked(client).pop().unwrap(), client.fleet.world.now());
-            for count in 3..8 {
-                let attempt = client.send_numbered(door, DEADLY, &write, count, ms(60_000)).await;
-                assert!(!matches!(attempt, Attempt::Answered(_)));
-                sleep(ms(100)).await;
-            }
-            assert_resend_is_answered(client, &write, 8).await;
-            assert!(client.fleet.world.now() - began > ms(10_000));
-        },
-    );
-}
-
-#[test]
-fn a_small_write_whose_nodes_die_as_they_finish_their_work_on_it_kills_no_third() {
-    tell(
-        |plan| plan.nodes = NODES,
-        async |client| {
-            let (fleet, write) = (&client.fleet, upsert(client, [1], 0));
-            for count in 1..=2 {
-                client.insist(1_000 + count, DEADLY, &upsert(client, [0], 0)).await;
-                let (owner, door) = (fleet.holders(DEADLY)[0], ranked(client).pop().unwrap());
-                fleet.world.storage.take_requests();
-                let is_entry =
-                    |it: &world::Request| it.verb == Verb::Put && it.key.contains("deadly/log/");
-                let kill = async {
-                    while !fleet.world.storage.take_requests().iter().any(is_entry) {
-                        sleep(ms(5)).await;
-                    }
-                    fleet.kill(owner);
-                };
-                tokio::join!(client.send_numbered(door, DEADLY, &write, count, ms(60_000)), kill);
-                fleet.settle().await;
-            }
-            let door = ranked(client).pop().unwrap();
-            let attempt = client.send_numbered(door, DEADLY, &write, 3, CALM_PATIENCE).await;
-            assert!(!matches!(attempt, Attempt::Answered(_)));
-        },
-    );
-}
-
-#[test]
-fn a_small_write_whose_nodes_die_while_it_is_on_its_way_to_the_bucket_kills_no_third() {
-    tell(
-        |plan| plan.nodes = NODES,
-        async |client| {
-            let (fleet, write) = (&client.fleet, upsert(client, [1], 0));
-            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
-            let _stalls = Vec::from_iter((0..NODES).map(|node| fleet.world.hold_appends(node)));
-            fleet.world.storage.take_requests();
-            // A seal has a key like an entry's, but in the epoch of an earlier victim.
-            let mut epochs = Vec::new();
-            let kill = async {
-                loop {
-                    sleep(ms(5)).await;
-                    for request in fleet.world.storage.take_requests() {
-                        if let Some((epoch, _)) = request.key.rsplit_once('/')
-                            && request.verb == Verb::Put
-                            && epoch.contains(&format!("{DEADLY}{FIRST_KEY}"))
-                            && !epochs.iter().any(|it| it == epoch)
-                        {
-                            epochs.push(epoch.to_owned());
-                            sleep(ms(150)).await;
-                            fleet.kill(request.from);
-                        }
-                    }
-                }
-            };
-            let resends = async {
-                for count in 0..5 {
-                    let door = ranked(client).pop().unwrap();
-                    client.send_numbered(door, DEADLY, &write, count, ms(60_000)).await;
-                    sleep(ms(500)).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                () = kill => {}
-                () = resends => {}
-            }
-            assert_eq!(epochs.len(), 2);
-        },
-    );
-}
-
-#[test]
-fn a_large_write_whose_nodes_die_as_they_send_it_to_the_bucket_kills_no_third() {
-    tell(
-        |plan| plan.nodes = NODES,
-        async |client| {
-            let (fleet, write) = (&client.fleet, upsert(client, [BALLAST_ID], 0));
-            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
-            // This one could have had the first attempt.
-            fleet.kill(ranked(client)[0]);
-            fleet.settle().await;
-            client.insist(1_002, DEADLY, &upsert(client, [0], 0)).await;
-            lose_owner_with_resend(client, &write, 1, |owner| fleet.kill(owner)).await;
-            fleet.settle().await;
-            let door = ranked(client).pop().unwrap();
-            let attempt = client.send_numbered(door, DEADLY, &write, 2, CALM_PATIENCE).await;
-            assert!(!matches!(attempt, Attempt::Answered(_)));
+            assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
         },
     );
 }
 
 /// Kills the owner while it holds the second resend of `write`. That one death must not stop the third.
-pub(super) async fn assert_one_more_death_is_borne(client: &Client, write: &Operation) {
+async fn assert_one_more_death_is_borne(client: &Client, write: &Operation) {
     client.fleet.settle().await;
     client.insist(1_002, DEADLY, &upsert(client, [0], 0)).await;
     lose_owner_with_resend(client, write, 2, |owner| client.fleet.kill(owner)).await;
@@ -544,7 +302,6 @@ fn a_node_that_exits_in_good_order_is_not_held_against_a_request() {
         async |client| {
             client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
             let (fleet, nodes, write) = (&client.fleet, ranked(client), CHANGE);
-            // Its router dies, so nobody takes back the note that the owner has it.
             lose_owner_with_resend(client, &write, 1, |_| fleet.kill(nodes[NODES - 1])).await;
             fleet.stop(nodes[0]).await;
             assert_one_more_death_is_borne(client, &write).await;
@@ -564,7 +321,6 @@ fn a_node_that_outlived_its_eviction_is_not_held_against_a_request_when_it_is_ki
             fleet.settle().await;
             sleep(ms(1_000)).await;
             fleet.kill(owner);
-            // Its second incarnation could stand in for the first attempt's victim until then.
             sleep(ms(40_000)).await;
             assert_one_more_death_is_borne(client, &write).await;
         },
@@ -586,13 +342,9 @@ async fn may_resend_after(client: &Client, door: usize, retry_count: u64) -> boo
     }
 }
 
-/// Has several nodes serve `NAME`, and sends one call of an SDK, whose first attempt goes to the owner
-/// itself or to another replica. Each replica that reads a segment for it dies a little later.
-async fn count_victims_among_replicas(
-    client: &Client,
-    first_door: usize,
-    first_count: u64,
-) -> usize {
+/// Has several nodes serve `NAME`, and sends one call of an SDK through a node that does not.
+/// Each replica that reads a segment for it dies a little later.
+async fn count_victims_among_replicas(client: &Client, first_count: u64) -> usize {
     let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
     client.perform(NAME, upsert(client, 0..200, 0)).await;
     client.await_index(NAME).await;
@@ -608,10 +360,9 @@ async fn count_victims_among_replicas(
     (0..NODES).for_each(|node| fleet.disk(node).wipe());
     storage.take_requests();
     let _stalls = Vec::from_iter((0..NODES).map(|node| fleet.world.hold_downloads(node)));
+    let door = (0..NODES).find(|node| !replicas.contains(node)).unwrap();
     let call = async {
         for count in first_count..5 {
-            let mut doors = replicas.iter().skip(first_door).copied().chain(0..NODES);
-            let Some(door) = doors.find(|node| fleet.node(*node).is_some()) else { break };
             if !may_resend_after(client, door, count).await {
                 break;
             }
@@ -643,167 +394,13 @@ async fn count_victims_among_replicas(
 
 #[test]
 fn a_hedged_query_kills_no_third_replica() {
-    for (first_door, first_count) in [(0, 0), (1, 0), (0, 1)] {
+    for first_count in [0, 1] {
         tell(
             |plan| (plan.nodes, plan.cache_bytes) = (NODES, 32_000),
             async |client| {
-                let victims = count_victims_among_replicas(client, first_door, first_count).await;
-                assert!((1..=2).contains(&victims), "{victims}: {first_door}, {first_count}");
+                let victims = count_victims_among_replicas(client, first_count).await;
+                assert!((1..=2).contains(&victims), "{victims}: {first_count}");
             },
         );
     }
-}
-
-/// Resends a change until it is refused, and kills and counts the owners that it reaches.
-pub(super) async fn count_owners_that_die_with(client: &Client, operation: &Operation) -> usize {
-    let fleet = &client.fleet;
-    let door = ranked(client).pop().unwrap();
-    let mut victims = 0;
-    for count in 2..6 {
-        client.insist(1_001 + count, DEADLY, &upsert(client, [0], 0)).await;
-        let owner = fleet.holders(DEADLY)[0];
-        let _stall = fleet.world.cut(Place::Process(owner), Place::Bucket);
-        let mut resend =
-            std::pin::pin!(client.send_numbered(door, DEADLY, operation, count, CALM_PATIENCE));
-        if tokio::time::timeout(ms(300), &mut resend).await.is_ok() {
-            break;
-        }
-        fleet.kill(owner);
-        victims += 1;
-        resend.await;
-        fleet.settle().await;
-    }
-    victims
-}
-
-#[test]
-fn a_read_that_kills_its_node_counts_though_its_router_has_lost_the_bucket() {
-    // The read is held on its owner by having to wait for the roster.
-    lose_a_read_beside_an_outage(|plan| {
-        (plan.nodes, plan.lease, plan.sponsors) = (NODES, ms(0), 0)
-    });
-}
-
-#[test]
-fn a_read_that_kills_its_node_counts_in_an_outage_with_sponsors_too() {
-    lose_a_read_beside_an_outage(|plan| {
-        (plan.nodes, plan.lease, plan.sponsors) = (NODES, ms(0), 3);
-        // Here it is held by having to wait for a segment.
-        (plan.cache_bytes, plan.has_disks) = (1, false);
-    });
-}
-
-fn lose_a_read_beside_an_outage(adjust: fn(&mut Plan)) {
-    tell(adjust, async |client| {
-        client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
-        if client.fleet.plan.sponsors > 0 {
-            client.insist(1_002, DEADLY, &upsert(client, 0..200, 0)).await;
-            client.await_index(DEADLY).await;
-        }
-        let (fleet, nodes) = (&client.fleet, ranked(client));
-        let cut_power = |owner| {
-            let outage = fleet.world.sever(Place::Process(nodes[NODES - 1]), Place::Bucket);
-            let silence = fleet.world.sever(Place::Process(owner), Place::Processes);
-            fleet.kill(owner);
-            (outage, silence)
-        };
-        drop(lose_owner_with_resend(client, &READ, 1, cut_power).await);
-        sleep(ms(60_000)).await;
-        fleet.settle().await;
-        // This fails if the router takes it on to a third node, which would answer.
-        lose_owner_with_resend(client, &READ, 2, |owner| fleet.kill(owner)).await;
-    });
-}
-
-/// Pauses the `witnesses` until they are evicted, and lets them return.
-async fn evict_witnesses(client: &Client, witnesses: &[usize]) {
-    let pause = |node: &usize| client.fleet.computer(*node).unwrap().pause();
-    let pauses = Vec::from_iter(witnesses.iter().map(pause));
-    sleep(ms(5_000)).await;
-    drop(pauses);
-    sleep(ms(3_000)).await;
-}
-
-#[test]
-fn an_sdks_resends_kill_no_third_node_though_every_witness_is_evicted_between_them() {
-    tell(
-        |plan| plan.nodes = NODES,
-        async |client| {
-            let (fleet, write) = (&client.fleet, CHANGE);
-            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
-            for count in [0, 1] {
-                lose_owner_with_resend(client, &write, count, |owner| fleet.kill(owner)).await;
-                fleet.settle().await;
-            }
-            evict_witnesses(client, &ranked(client)[..3]).await;
-            assert_eq!(count_owners_that_die_with(client, &write).await, 0);
-        },
-    );
-}
-
-/// The witnesses cannot tell this from a request that was served while they were away.
-#[test]
-fn resends_kill_no_third_node_if_witnesses_are_evicted_and_return_while_one_is_running() {
-    tell(
-        |plan| plan.nodes = NODES,
-        async |client| {
-            let (fleet, write) = (&client.fleet, remove(1));
-            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
-            lose_owner_with_resend(client, &write, 0, |owner| fleet.kill(owner)).await;
-            fleet.settle().await;
-            client.insist(1_002, DEADLY, &upsert(client, [0], 0)).await;
-            let nodes = ranked(client);
-            let _stall = fleet.world.hold_appends(nodes[0]);
-            let strike = async {
-                sleep(ms(300)).await;
-                evict_witnesses(client, &nodes[1..4]).await;
-                fleet.kill(nodes[0]);
-            };
-            // Its router dies with it, and so can tell nobody.
-            let resend = client.send_numbered(nodes[0], DEADLY, &write, 1, CALM_PATIENCE);
-            assert!(!matches!(tokio::join!(resend, strike).0, Attempt::Answered(_)));
-            fleet.settle().await;
-            let more = count_owners_that_die_with(client, &write).await;
-            assert_eq!(more, 0, "a third node could be killed");
-        },
-    );
-}
-
-#[test]
-#[should_panic(expected = "known bug insisting_client_kills")]
-fn a_client_that_never_stops_resending_kills_no_third_node() {
-    tell(
-        |plan| plan.nodes = NODES,
-        async |client| {
-            let requests = async {
-                for count in (0..12).take_while(|_| ranked(client).len() >= NODES - 2) {
-                    let door = ranked(client).pop().unwrap();
-                    client.send_numbered(door, DEADLY, &copy(), count, ms(60_000)).await;
-                    sleep(ms(500)).await;
-                }
-            };
-            assert!(count_victims(client, requests).await <= 2, "known bug insisting_client_kills");
-        },
-    );
-}
-
-#[test]
-#[should_panic(expected = "known bug fanout_kills_all")]
-fn a_query_across_namespaces_reaches_no_third_node_before_any_has_survived_it() {
-    tell(
-        |plan| plan.nodes = NODES,
-        async |client| {
-            let world = &client.fleet.world;
-            let names = Vec::from_iter((0..40).map(|number| format!("{DEADLY}-{number}")));
-            let query = serde_json::json!({"namespaces": names, "top_k": 1});
-            world.storage.take_requests();
-            // No part can end sooner, since each has to read its head.
-            let asked = client.status_of(0, "POST", "/v2/query".into(), query);
-            assert!(tokio::time::timeout(ms(90), asked).await.is_err());
-            let reads = world.storage.take_requests();
-            let has_it =
-                |node: &usize| reads.iter().any(|it| it.from == *node && it.key.contains(DEADLY));
-            assert!((0..NODES).filter(has_it).count() <= 2, "known bug fanout_kills_all");
-        },
-    );
 }

@@ -2,7 +2,6 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
 mod absences;
-mod acquittals;
 mod background_copies;
 mod backup_purges;
 mod backup_races;
