@@ -13,7 +13,6 @@ use bytes::Bytes;
 use freshet_api as api;
 use freshet_governor::Tenant;
 use freshet_model::{CopyRequest, Error};
-use freshet_storage::errors::unavailable;
 use freshet_storage::receipts::RequestHash;
 use parking_lot::Mutex;
 use tokio::sync::watch;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{Incarnation, Member, Rpc, Service, Wire};
+use freshet_cluster::{Incarnation, Rpc, Service, Wire};
 use freshet_model::{CopyRequest, Error, Name};
 use freshet_namespace::{Failure, PartCall, Probes, QueryText};
 use freshet_storage::receipts::RequestHash;
@@ -153,10 +153,6 @@ pub(crate) enum Message {
     Probe,
     /// Answered with the node's report for the cluster's status.
     Report,
-    /// Answered with what the witness has [`Recalled`].
-    Note(Note),
-    /// The sender has lived to see the end of these, its own incarnations. Answered with nothing.
-    Outlived(Vec<Incarnation>),
     /// Answered with the [`Steps`] of the query that has this id.
     Steps { request: u64 },
     /// Answered with the body of the deferred change that has this id, or with nothing if it is gone.
@@ -175,67 +171,6 @@ pub(crate) struct Steps {
 }
 
 impl Wire for Steps {}
-
-/// Tells a witness what has become of a resend at one node.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Note {
-    pub(crate) fingerprint: u64,
-    pub(crate) node: Incarnation,
-    pub(crate) stage: Stage,
-    #[serde(default)]
-    pub(crate) retry_count: u8,
-    /// How long ago that was, if this repeats a message. It says nothing of attempts since then.
-    #[serde(default, skip_serializing_if = "Duration::is_zero")]
-    pub(crate) age: Duration,
-    /// The receiver is no witness at present, so it would not be told of the next attempt.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) is_for_bystander: bool,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Stage {
-    /// It is going there.
-    Sent,
-    /// That node seems dead already, so the router only asks what the witness recalls.
-    NotSent,
-    /// It has come back, or was withdrawn.
-    Back,
-    /// It has been served, so whatever became of the nodes that had it before was not its doing.
-    Served,
-    /// The node has died, and the client has been told not to send it again.
-    GivenUp,
-}
-
-/// What a witness knows that bears on one request.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Recalled {
-    /// The nodes that a resend of it went to, and has not come back from, with how long ago it went.
-    pub(crate) holders: Vec<(Incarnation, Duration)>,
-    /// If there are any holders, the last nodes that were lost, with how long ago that was.
-    pub(crate) lost: Vec<(Member, Duration)>,
-    /// If there are any holders, the incarnations that are known not to have died.
-    #[serde(default)]
-    pub(crate) survivors: Vec<Incarnation>,
-    /// The nodes that had it before it was served, and not since. Another witness may have missed that.
-    #[serde(default)]
-    pub(crate) acquitted: Vec<Incarnation>,
-    /// The retry count with which it was first given up, if it has been.
-    #[serde(default)]
-    pub(crate) given_up_at: Option<u8>,
-}
-
-impl Recalled {
-    /// Adds what another witness recalls.
-    pub(crate) fn merge(&mut self, other: Self) {
-        self.holders.extend(other.holders);
-        self.lost.extend(other.lost);
-        self.survivors.extend(other.survivors);
-        self.acquitted.extend(other.acquitted);
-        self.given_up_at = self.given_up_at.max(other.given_up_at);
-    }
-}
-
-impl Wire for Recalled {}
 
 /// How an attempt ended.
 #[derive(Debug, Serialize, Deserialize)]

@@ -55,15 +55,6 @@ impl Placement {
     }
 }
 
-impl Member {
-    /// Whether placement would choose this member for `name` rather than `other`.
-    pub fn outranks(&self, other: &Self, name: &Name) -> bool {
-        let key = hash(name.as_str());
-        let score_of = |member: &Self| score(member.weight, mix(mix(hash(&member.name)) ^ key));
-        score_of(self) > score_of(other)
-    }
-}
-
 fn draws(candidates: &[Candidate], key: u64) -> impl Iterator<Item = (u64, usize)> {
     candidates.iter().map(move |candidate| (mix(candidate.seed ^ key), candidate.index))
 }

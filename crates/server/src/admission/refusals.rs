@@ -4,7 +4,7 @@
 //! would have. So each one lowers the share of that key's queries to that namespace that the router
 //! passes on, and each answer raises it, until the owner refuses about one in six.
 //!
-//! Resends give way to first attempts. Each is late already, and costs more, since [witnesses](crate::routing) must note it.
+//! Resends give way to first attempts. Each is late already.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 

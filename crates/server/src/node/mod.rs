@@ -224,7 +224,7 @@ impl Node {
         while is_needed() && host.now() < deadline {
             host.sleep(LAST_REQUESTS_POLL).await;
         }
-        futures::join!(self.0.records.flush(), self.0.router.suspects.survivors().announce_exit());
+        self.0.records.flush().await;
         self.cluster().leave().await;
     }
 
@@ -427,7 +427,7 @@ mod tests {
     fn the_futures_that_every_query_passes_through_are_small() {
         let sizes = [
             size_of_result(|| Node::serve(any(), any(), any(), any(), any())),
-            size_of_result(|| Node::answer_router(any(), any(), any())),
+            size_of_result(|| Node::answer_router(any(), any())),
             size_of_result(|| Owner::attempt(any(), any(), any(), any())),
         ];
         assert!(sizes.iter().all(|size| *size <= MAX_FUTURE_BYTES), "{sizes:?}");

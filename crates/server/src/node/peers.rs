@@ -4,15 +4,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_cluster::{Callee, Detour, Incarnation, Service, Way, Wire};
+use freshet_cluster::{Callee, Detour, Incarnation, Service, Wire};
 use freshet_host::{Instant, Machine};
 use freshet_model::Error;
 use freshet_namespace::{PartCall, PartReply};
 
 use super::{InFlight, Node};
-use crate::forward::{Attempt, Message, Outcome, Request, Steps};
+use crate::forward::{Message, Outcome, Request, Steps};
 use crate::handler::holder;
-use crate::routing::relay;
 use crate::status::{Report, Traffic};
 
 /// No limit on connections bounds the requests that peers pass on. So once this many requests are in
@@ -33,7 +32,7 @@ impl Callee for Node {
             return Box::pin(self.pass_on(service, detour)).await;
         }
         match service {
-            Service::Forward => self.answer_router(to, body).await,
+            Service::Forward => self.answer_router(body).await,
             Service::Cluster => Some(Box::pin(self.cluster().handle(body)).await),
             Service::Namespace if body.starts_with(PartCall::PREFIX) => {
                 Some(Box::pin(self.answer_replica(body)).await.unwrap_or_else(PartReply::encode))
@@ -46,16 +45,11 @@ impl Callee for Node {
 }
 
 impl Node {
-    pub(super) async fn answer_router(&self, me: Incarnation, body: Bytes) -> Option<Bytes> {
+    pub(super) async fn answer_router(&self, body: Bytes) -> Option<Bytes> {
         let now = self.owner().host.now();
         let (request, attempt) = match Message::decode(&body) {
             Ok(Message::Request { request, attempt }) => (request, attempt),
             Ok(Message::Probe) => return Some(Bytes::new()),
-            Ok(Message::Note(note)) => return Some(self.0.router.suspects.witness(note).encode()),
-            Ok(Message::Outlived(nodes)) => {
-                self.0.router.suspects.survivors().hear(nodes);
-                return Some(Bytes::new());
-            }
             Ok(Message::Steps { request }) => {
                 return Some(Steps { taken: self.owner().running.steps_of(request) }.encode());
             }

@@ -9,7 +9,6 @@ use super::Node;
 use crate::authorized::Authorized;
 use crate::deferral::Token;
 use crate::endpoint::{Endpoint, Operation, fetched_token};
-use crate::forward::Request;
 use crate::identity;
 use crate::keys::quotas::CountedConnection;
 use crate::keys::{Access, Grant};

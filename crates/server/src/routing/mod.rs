@@ -7,17 +7,14 @@
 //! The router only guesses where the owner is: the head decides, so a wrong guess costs time and
 //! nothing else. Its one guarantee is that it never sends a change again unless the last attempt
 //! certainly did nothing or the client gave an idempotency key. Nor does it send a request on that two nodes
-//! have [died with](suspects).
+//! have [died with](deaths).
 
-mod losses;
+mod deaths;
 mod overtime;
 mod peers;
 mod progress;
 pub(crate) mod relay;
 mod routes;
-mod survivors;
-mod suspects;
-mod witness;
 mod zones;
 
 use std::ops::Range;
@@ -33,11 +30,11 @@ use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 
+use self::deaths::Verdict;
 use self::peers::{Choice, Here, Peers};
 pub(crate) use self::progress::Arrival;
 use self::progress::{Next, Progress, QUERY_OVERRUN};
 use self::routes::{Route, Routes};
-use self::suspects::{Suspects, Verdict};
 use self::zones::Side;
 use crate::admission::{FanoutTurns, Gate};
 use crate::endpoint::Operation;
@@ -60,7 +57,6 @@ const DEADLY: &str = "two nodes died while they had this request, so it is not s
 
 pub(crate) struct Router {
     pub(crate) owner: Owner,
-    pub(crate) suspects: Suspects,
     pub(crate) fanout_turns: FanoutTurns,
     /// The process has been told to stop.
     pub(crate) is_stopping: AtomicBool,
@@ -82,7 +78,6 @@ struct Target {
 impl Router {
     pub(crate) fn new(owner: Owner) -> Self {
         Self {
-            suspects: Suspects::new(owner.host.clone(), owner.cluster.clone()),
             started: owner.host.now(),
             gate: Gate::new(owner.namespaces.context().settings.search_threads),
             owner,
@@ -263,15 +258,12 @@ impl Router {
         };
         progress.is_hedged.store(true, Ordering::Relaxed);
         let is_answer = |reply: &Option<Reply>| reply.as_ref().is_some_and(|it| it.status != 429);
-        let race = async {
-            match select(first, Box::pin(ask(second))).await {
-                Either::Left((reply, _)) if is_answer(&reply) => (reply, "first"),
-                Either::Right((reply, _)) if is_answer(&reply) => (reply, "second"),
-                Either::Left((refusal, second)) => (second.await.or(refusal), "second"),
-                Either::Right((refusal, first)) => (first.await.or(refusal), "first"),
-            }
+        let (reply, winner) = match select(first, Box::pin(ask(second))).await {
+            Either::Left((reply, _)) if is_answer(&reply) => (reply, "first"),
+            Either::Right((reply, _)) if is_answer(&reply) => (reply, "second"),
+            Either::Left((refusal, second)) => (second.await.or(refusal), "second"),
+            Either::Right((refusal, first)) => (first.await.or(refusal), "first"),
         };
-        let (reply, winner) = self.suspects.watch_hedge(request, [choice.node, second], race).await;
         let winner = if reply.is_some() { winner } else { "neither" };
         metrics::counter!("freshet_hedged_queries_total", "winner" => winner).increment(1);
         reply
@@ -293,9 +285,7 @@ impl Router {
                 let side = side_of(node, view).filter(|_| reply.status == 200);
                 route.note_latency(host.now() - sent, side);
                 self.hear(&request.name, node, &reply);
-                // A follower of an earlier build sends this for a text index that the owner may have.
-                let is_owners_to_say = reply.status == 409 && node != route.set.owner;
-                return (!is_owners_to_say).then_some(reply);
+                return Some(reply);
             }
             // The owner is away, and its last writes could change this query's answer.
             Outcome::Elsewhere(_) => {}
@@ -318,7 +308,7 @@ impl Router {
         if self.is_waiting_in_vain(target.node).await {
             return Outcome::Unavailable("the bucket is unreachable".into());
         }
-        if request.retry_count > Some(0) || !progress.silent.lock().is_empty() {
+        if !progress.silent.lock().is_empty() {
             return self.resend(request, progress, target, view).boxed().await;
         }
         if progress.is_hedged.load(Ordering::Relaxed) {
@@ -338,8 +328,8 @@ impl Router {
         view: &View,
     ) -> Outcome {
         let silent = progress.silent.lock().clone();
-        let noted = match self.suspects.judge(request, &silent, target.node).await {
-            Verdict::Send(noted) => noted,
+        match self.judge(&silent, target.node).await {
+            Verdict::Send => {}
             Verdict::Wait => return Outcome::Unavailable("two nodes failed to reply".into()),
             Verdict::GiveUp => {
                 tracing::warn!(request = request.id, namespace = %request.name, "{DEADLY}");
@@ -348,7 +338,7 @@ impl Router {
                     ..progress.give_up(DEADLY.into())
                 });
             }
-        };
+        }
         // Judging took time, in which this process may have been paused.
         if request.operation.changes_state()
             && let Err(error) =
@@ -356,16 +346,7 @@ impl Router {
         {
             return error.into();
         }
-        let outcome = self.send_and_probe(request, progress, target, view).await;
-        match (noted, &outcome) {
-            // A node's only final refusal says that the same request was applied, so it is harmless too.
-            (Some(noted), Outcome::Replied(reply)) if reply.status == 200 || reply.is_final => {
-                noted.acquit(request)
-            }
-            (Some(noted), _) if progress.silent.lock().contains(&target.node) => noted.keep(),
-            _ => {}
-        }
-        outcome
+        self.send_and_probe(request, progress, target, view).await
     }
 
     /// Holds a node's silence against the request only if the node was alive to take it. When many
@@ -377,7 +358,7 @@ impl Router {
         target: Target,
         view: &View,
     ) -> Outcome {
-        let probe = pin!(self.suspects.answers_probe(target.node));
+        let probe = pin!(self.answers_probe(target.node));
         let (was_alive, outcome) =
             match select(probe, pin!(self.send(request, progress, target, view))).await {
                 Either::Left((was_alive, sending)) => (was_alive, sending.await),
@@ -482,15 +463,15 @@ impl Router {
 
     /// Without the roster we would not hear of a silent node's eviction.
     async fn is_waiting_in_vain(&self, node: Incarnation) -> bool {
-        self.owner.cluster.is_in_outage() && !self.suspects.is_alive(node).boxed().await
+        self.owner.cluster.is_in_outage() && !self.is_alive(node).boxed().await
     }
 
     /// Whether an attempt at `node` came to nothing although all is well. A stopping node waits only
-    /// so long for its last requests, and announces its exit before it drops them.
+    /// so long for its last requests.
     fn is_cut_short(&self, outcome: &Outcome, node: Incarnation) -> bool {
         match outcome {
             Outcome::SnapshotLost => true,
-            Outcome::Unsettled(_) => self.suspects.survivors().known().contains(&node),
+            Outcome::Unsettled(_) => deaths::was_stopping(node, &self.owner.cluster.view()),
             _ => false,
         }
     }
