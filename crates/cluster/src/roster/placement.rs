@@ -6,8 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use freshet_model::Name;
-
 use crate::{Member, Role};
 
 /// The members of one role that have weight. Among equal weights the highest draw wins outright,

@@ -274,7 +274,7 @@ fn no_damage_to_the_rosters_floor_fails_a_request() {
         let mut objects = sound.objects.clone();
         objects.remove(ROSTER_FLOOR_KEY);
         objects.extend(body.map(|body| (ROSTER_FLOOR_KEY.into(), body)));
-        let told = tell_adjusted(1, &objects, adjust, async |rig| {
+        let told = tell_from(1, &objects, async |rig| {
             assert_eq!([rig.rows(NAME).await, rig.rows(TWIN).await], sound.rows);
             assert_eq!(rig.try_write(NAME, &[EXTRA], &[], None).await, 200);
             rig.restart_node().await;
