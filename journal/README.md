@@ -38,12 +38,14 @@ The testers and reviewers that these pages mention were language models.
 - [Deferrals and probes](deferrals-and-probes.md)
 - [One cluster, one location](locations.md)
 - [Hedging, retries and time limits](hedging.md)
+- [Deadly requests: deleting the witnesses](deadly-requests.md)
 - [A full link to the bucket](full-links.md)
 - [Suspicions, and what came of them](suspicions.md)
 - [A search for deadly requests](deadly-requests.md)
 
 ## Segments and their life
 - [Formats that can change](formats.md)
+- [One format at run time](one-format.md)
 - [Folding, merging and publishing](publishing.md)
 - [What ingestion costs, and folding small tails late](late-folds.md)
 - [A budget of PUTs for many busy namespaces](put-budget.md)

@@ -1,9 +1,9 @@
 # During an upgrade, deleting the source of a copy could lose both
 
-- **Status:** fixed
+- **Status:** withdrawn
 - **Harm:** lost data
 - **Found by:** a developer, by reading
-- **Test:** `the_source_of_an_unfinished_copy_is_not_deleted_while_a_node_would_forget_its_past` in `testing/simulation/tests/scenarios/past.rs`
+- **Test:** None, since a cluster now [runs one format](../one-format.md).
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `a_router_sends_a_request_that_has_killed_two_nodes_to_no_third`, `an_sdks_resends_kill_no_third_node_whichever_nodes_they_come_to` and `a_resend_is_not_refused_for_deaths_that_it_had_no_part_in` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Test:** `a_router_sends_a_request_that_has_killed_two_nodes_to_no_third` in `testing/simulation/tests/scenarios/deadly_requests.rs`. An SDK's resends to other routers are [no longer followed](../deadly-requests.md).
 
 ## How it showed
 

@@ -1,8 +1,8 @@
 # A deadly request killed a third node if its witnesses had been evicted
 
-- **Status:** fixed
+- **Status:** withdrawn
 - **Harm:** crash or hang
-- **Test:** `an_sdks_resends_kill_no_third_node_though_every_witness_is_evicted_between_them` and `resends_kill_no_third_node_if_witnesses_are_evicted_and_return_while_one_is_running` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Test:** None since [the witnesses were deleted](../deadly-requests.md). Only what one router sees of one call now counts.
 
 ## How it showed
 

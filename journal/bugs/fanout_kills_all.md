@@ -1,10 +1,10 @@
 # A query across namespaces that could crash a node would crash them all
 
-- **Status:** open
+- **Status:** withdrawn
 - **Harm:** crash or hang
 - **Found by:** a reader of the code
-- **Test:** `a_query_across_namespaces_reaches_no_third_node_before_any_has_survived_it` in `testing/simulation/tests/scenarios/deadly_requests.rs`
-- **Left:** All of it.
+- **Test:** None since [the witnesses were deleted](../deadly-requests.md). Only what one router sees of one call now counts.
+- **Until then:** All of it.
 
 ## How it showed
 

@@ -1,8 +1,8 @@
 # A deletion just after `format-6` was turned on could not be undone
 
-- **Status:** fixed
+- **Status:** withdrawn
 - **Harm:** lost data
-- **Test:** `a_deletion_straight_after_undo_is_turned_on_can_be_undone` in `testing/simulation/tests/scenarios/damage/deleting.rs`
+- **Test:** None, since a cluster now [runs one format](../one-format.md).
 
 ## How it showed
 

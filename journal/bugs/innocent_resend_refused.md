@@ -1,10 +1,9 @@
 # A harmless request could be given up as deadly when two nodes were lost within five minutes
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost service
-- **Workaround:** Call again.
-- **Test:** `an_old_death_does_not_seem_recent_because_a_witness_was_paused`, `a_resend_waits_for_a_node_that_is_paused_for_a_minute`, `a_harmless_resend_outlives_its_owner_though_another_node_was_lost_a_minute_before`, `the_death_of_a_node_that_never_owned_the_namespace_is_not_held_against_a_change`, `nodes_that_were_evicted_with_a_resend_and_live_on_are_not_held_against_it`, `a_node_that_exits_in_good_order_is_not_held_against_a_request`, `a_node_that_outlived_its_eviction_is_not_held_against_a_request_when_it_is_killed_later` and `a_client_that_insists_after_five_refusals_is_held_until_its_request_may_be_sent_again` in `testing/simulation/tests/scenarios/deadly_requests.rs`, and `an_earlier_death_is_not_held_against_a_request_that_was_since_found_applied` in `acquittals.rs` beside it
-- **Left:** If two nodes are killed or crash while they have a request, or one does just after another that could have had its first attempt, the request is taken for deadly, and the SDK raises an error. A new call succeeds at once. `a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason` and `a_node_that_was_replaced_before_a_call_failed_does_not_stand_in_for_its_first_victim` are expected to fail.
+- **Test:** `a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason`, `a_node_that_was_replaced_before_a_call_failed_does_not_stand_in_for_its_first_victim` and `a_router_sends_on_a_request_whose_two_nodes_were_only_paused` in `testing/simulation/tests/scenarios/deadly_requests.rs`. It was ended by [deleting the witnesses](../deadly-requests.md).
+- **Until then:** If two nodes are killed or crash while they have a request, or one does just after another that could have had its first attempt, the request is taken for deadly, and the SDK raises an error. A new call succeeds at once. `a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason` and `a_node_that_was_replaced_before_a_call_failed_does_not_stand_in_for_its_first_victim` are expected to fail.
 
 ## How it showed
 

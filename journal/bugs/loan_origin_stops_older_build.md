@@ -1,9 +1,9 @@
 # A legal hold made during an upgrade left its source unreadable to the older build
 
-- **Status:** fixed
+- **Status:** withdrawn
 - **Harm:** lost service
 - **Found by:** a developer, in a review of the fields that are stored before `format-7` is on
-- **Test:** `a_loan_names_no_origin_until_format_7_is_on` in `testing/simulation/tests/scenarios/damage/deleting.rs`
+- **Test:** None, since a cluster now [runs one format](../one-format.md).
 
 ## How it showed
 

@@ -1,9 +1,9 @@
 # Before `format-7`, a restore made a written branch pass for a hold
 
-- **Status:** fixed
+- **Status:** withdrawn
 - **Harm:** wrong answer
 - **Found by:** an independent tester of upgrades
-- **Test:** `a_restore_before_format_7_neither_makes_nor_unmakes_a_hold` in `testing/simulation/tests/scenarios/past.rs`
+- **Test:** None, since a cluster now [runs one format](../one-format.md).
 
 ## How it showed
 

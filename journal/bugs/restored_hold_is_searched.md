@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester of upgrades
-- **Test:** `a_hold_that_only_its_mark_shows_is_not_restored_where_that_would_be_lost` in `testing/simulation/tests/scenarios/backups.rs`
+- **Test:** `nothing_is_restored_into_a_cluster_that_could_misread_it` in `testing/simulation/tests/scenarios/backups.rs`
 
 ## How it showed
 

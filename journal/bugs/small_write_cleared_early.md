@@ -1,8 +1,8 @@
 # A small write was cleared of suspicion before it was sent, and its resends killed five nodes
 
-- **Status:** fixed
+- **Status:** withdrawn
 - **Harm:** crash or hang
-- **Test:** `a_small_write_whose_nodes_die_while_it_is_on_its_way_to_the_bucket_kills_no_third` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Test:** None since [the witnesses were deleted](../deadly-requests.md). Only what one router sees of one call now counts.
 
 ## How it showed
 

@@ -1,8 +1,8 @@
 # Two fixes excused a death that a request had caused, and it killed a third node
 
-- **Status:** fixed
+- **Status:** withdrawn
 - **Harm:** crash or hang
-- **Test:** `a_request_that_was_served_and_then_turns_deadly_kills_no_third_node` in `testing/simulation/tests/scenarios/acquittals.rs`, and `a_read_that_kills_its_node_counts_though_its_router_has_lost_the_bucket` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Test:** None since [the witnesses were deleted](../deadly-requests.md). Only what one router sees of one call now counts.
 
 ## How it showed
 

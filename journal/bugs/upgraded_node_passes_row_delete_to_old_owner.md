@@ -1,8 +1,8 @@
 # During an upgrade, a DELETE that named rows still deleted the namespace
 
-- **Status:** fixed
+- **Status:** withdrawn
 - **Harm:** lost data
-- **Test:** `a_deletion_that_names_rows_is_not_passed_to_an_owner_that_may_be_older` in `crates/server/tests/across.rs`
+- **Test:** None, since a cluster now [runs one format](../one-format.md).
 
 ## How it showed
 

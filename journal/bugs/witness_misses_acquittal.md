@@ -1,10 +1,9 @@
 # A witness that was away holds a request's old note against it
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost service
-- **Workaround:** Call again.
-- **Test:** `an_old_note_is_not_held_against_a_request_whose_server_died_before_the_witness_returned`, `an_old_note_is_not_held_against_a_request_though_all_who_knew_better_have_restarted`, `a_witness_that_the_router_cannot_reach_for_over_a_minute_is_told_of_an_acquittal`, `the_death_of_a_node_that_had_answered_is_not_held_against_a_request`, `a_witness_that_misses_an_acquittal_and_is_not_evicted_is_told_again` and `a_witness_that_newcomers_have_displaced_is_told_of_an_acquittal` in `testing/simulation/tests/scenarios/acquittals.rs`
-- **Left:** A witness keeps the note of a resend that was served if it misses the news, the router ends before it can repeat that, and the node that served it is no witness itself or dies before the two can speak. If the other witnesses then end too, that death counts against the same bytes for five minutes, and one more gets them refused. A new call succeeds. `an_old_note_is_not_held_against_a_request_whose_server_and_router_have_both_died` is expected to fail.
+- **Test:** `a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason` in `testing/simulation/tests/scenarios/deadly_requests.rs`. It was ended by [deleting the witnesses](../deadly-requests.md).
+- **Until then:** A witness keeps the note of a resend that was served if it misses the news, the router ends before it can repeat that, and the node that served it is no witness itself or dies before the two can speak. If the other witnesses then end too, that death counts against the same bytes for five minutes, and one more gets them refused. A new call succeeds. `an_old_note_is_not_held_against_a_request_whose_server_and_router_have_both_died` is expected to fail.
 
 ## How it showed
 
