@@ -37,5 +37,5 @@ Three rules were weighed for the last two rows.
 ## Tests
 
 Several tests used a cluster without `format-6` only to get a log with one key in each slot. No build writes one now, but every build must read it. So they strip the
-mirrors and the recorded ends from a stored bucket, which is also nearer to what happens: a new build opens what an old one left. Three tests turned compression off to
+mirrors from a stored bucket, which is also nearer to what happens: a new build opens what an old one left. Three tests turned compression off to
 get large entries, and now write text that does not compress. [The list](retired-tests/format.md) has each.

@@ -66,7 +66,7 @@ fn a_router_sends_on_a_request_whose_two_nodes_were_only_paused() {
         |plan| plan.nodes = NODES,
         async |client| {
             let (fleet, nodes) = (&client.fleet, ranked(client));
-            client.insist(1_001, DEADLY, &upsert(client, [0], 0)).await;
+            client.insist(KEY + 1, DEADLY, &upsert(client, [0], 0)).await;
             let _stalls = [0, 1].map(|rank| fleet.world.hold_appends(nodes[rank]));
             let pause_each_owner = async {
                 let mut pauses = Vec::new();

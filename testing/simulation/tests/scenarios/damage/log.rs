@@ -87,6 +87,7 @@ fn a_damaged_seal_can_be_put_back() {
     tell_afresh(async |rig| {
         let seal = take_over_once(rig).await;
         rig.lose_mirrors().await;
+        rig.restart_node().await;
         rig.survive(&[(&seal, Some(flipped(&rig.objects()[&seal], 60)))]).await;
     });
 }

@@ -81,13 +81,13 @@ fn tell_afresh<T>(story: impl AsyncFnOnce(&Rig) -> T) -> T {
     tell_from(0, &Objects::new(), story).unwrap_or_else(|reason| panic!("{reason}"))
 }
 
-/// What a build from before `format-6` would have stored: each slot has one key, and no head records
-/// where an epoch ended.
+/// What a build from before `format-6` would have stored: each slot has one key, and no end of an
+/// epoch is final.
 fn without_mirrors(mut objects: Objects) -> Objects {
     objects.retain(|key, _| !is_mirror(key));
     for (_, body) in objects.iter_mut().filter(|(key, _)| key.starts_with("heads/")) {
         let mut head = freshet_storage::head::Head::decode(body).unwrap();
-        (head.mirroring, head.log_ends) = Default::default();
+        head.mirroring = None;
         *body = head.encode();
     }
     objects
