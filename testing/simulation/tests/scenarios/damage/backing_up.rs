@@ -2,6 +2,7 @@
 
 use freshet_backup::{Archive, Options, Taken, Transfers};
 use freshet_bucket::{Bucket, MemoryStore};
+use freshet_storage::head::Head;
 use freshet_storage::log::SEAL_BYTES;
 
 use super::*;
@@ -17,6 +18,12 @@ fn back_up_after(has_mirrors: bool, harm: impl FnOnce(&Rig, Objects)) -> Taken {
         rig.kill_all_and_let_requests_land().await;
         if !has_mirrors {
             rig.lose_mirrors().await;
+            // Such an owner had no ends to record, so it saved no head after its claim.
+            let head = Head::decode(&rig.objects()["heads/tenant"]).unwrap();
+            rig.replace(
+                "heads/tenant",
+                Some(Head { applied: None, stored: None, ..head }.encode()),
+            );
         }
         rig.replace("floors/tenant", None);
         harm(rig, older);
