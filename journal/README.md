@@ -66,6 +66,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [The size of clusters, and what a scored row costs](cluster-size.md)
 - [Signs before the codes, and corrections after them](signs-and-corrections.md)
 - [A row is found by its own vector](own-vector.md)
+- [Pages are exact, and standings are gone](exact-pages.md)
 - [A cursor for rankings by distance](cursor.md)
 - [How far a search goes](search-effort.md)
 - [Recall that each namespace measures and holds](recall-audits.md)
@@ -133,6 +134,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 ## Operating it
 - [Damaged key files, and who else is on loopback](access.md)
 - [Listing, revoking and limiting keys](key-lifecycle.md)
+- [A tenant is an id](tenant-ids.md)
 - [One record for each request: the audit log, usage and slow queries](request-records.md)
 - [Proof of erasure, and sizes in the list call](erasure.md)
 - [Leads about undoing, purges and backups](leads-of-undo-and-backups.md)
@@ -142,6 +144,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Other stores, and how to tell a safe one](stores.md)
 - [What a start checks of the store](checks-at-start.md)
 - [Import, export and verify](tools.md)
+- [One process, and a release](serve.md)
 - [Reading the files that people have](reading-files.md)
 - [Moving many namespaces](moving-namespaces.md)
 - [The bucket emulator and the local cluster](emulator.md)
@@ -165,6 +168,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Missed targets and unexplained failures](missed-targets.md)
 - [Pricing the reference deployment](reference-deployment.md)
 - [The load generator](load-generator.md)
+- [A benchmark of the reference load](casewise-benchmark.md)
 - [Measuring recall](measuring-recall.md)
 - [Recall on classes of data that the index had not seen](unseen-classes.md)
 - [Measuring data that does not fit in memory](measuring-caches.md)

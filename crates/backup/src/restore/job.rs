@@ -13,6 +13,7 @@ use freshet_format::envelope::{self, Stored};
 use freshet_model::request::format_datetime;
 use freshet_model::{Error, Name};
 use freshet_storage::errors::unavailable;
+use freshet_storage::features::BASELINE;
 use freshet_storage::paths::RESTORES;
 use serde::{Deserialize, Serialize};
 
@@ -84,7 +85,7 @@ impl Job {
     pub async fn begin(restorer: &Restorer<'_>, request: Request) -> Result<Self, Error> {
         let (Restorer { archive, bucket, .. }, Request { at, selection, new_name }) =
             (restorer, request);
-        restorer.check_features().await?;
+        restorer.check_features(BASELINE).await?;
         let mut asked = Vec::new();
         let identity = (archive.bucket.location(), &selection.names, &selection.prefix, &new_name);
         freshet_format::encoding::write(&identity, &[], &mut asked);

@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use freshet_bucket::{Bucket, Doubt, Swapped};
 use freshet_cluster::{Transport, read_roster};
-use freshet_format::ObjectId;
+use freshet_format::{Feature, ObjectId};
 use freshet_model::{Changes, Error, LifeId, Name, Properties, refuse};
 use freshet_ownership::ask_for_release;
 use freshet_storage::canary::fingerprint;
 use freshet_storage::errors::unavailable;
-use freshet_storage::features::BASELINE;
+use freshet_storage::features::{BASELINE, FORMAT_8};
 use freshet_storage::head::restores::Restore;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::current_head::note_used;
@@ -117,7 +117,7 @@ impl Restorer<'_> {
         lines: &[(Name, Line)],
         rename: impl Fn(&Name) -> Name,
     ) -> Result<Vec<Result<Restored, Error>>, Error> {
-        self.check_features().await?;
+        self.check_features(BASELINE).await?;
         let keys = &TriedKeys::default();
         let newest_backup = self.archive.time_at(None).await?;
         let restore = |name, image| {
@@ -133,10 +133,10 @@ impl Restorer<'_> {
         Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 
-    /// A cluster that no process of this build has joined may be unable to read what is restored.
-    async fn check_features(&self) -> Result<(), Error> {
+    /// Even the [`BASELINE`] may be off, in a cluster that no process of this build has joined.
+    async fn check_features(&self, needed: &[Feature]) -> Result<(), Error> {
         let (roster, _) = read_roster(self.bucket).await.map_err(unavailable)?;
-        if let Some(feature) = BASELINE.iter().rfind(|it| !roster.is_on(**it)) {
+        if let Some(feature) = needed.iter().rfind(|it| !roster.is_on(**it)) {
             refuse!("first run `freshet features --enable {}`", feature.name);
         }
         Ok(())
@@ -151,6 +151,9 @@ impl Restorer<'_> {
     ) -> Result<Restored, Error> {
         let (Self { archive, bucket, transfers, .. }, name) = (self, &name);
         let host = &archive.host;
+        if name.tenant().is_some() {
+            self.check_features(&[FORMAT_8]).await?;
+        }
         // Read first, so that an image which cannot be restored leaves no trace.
         let folder = &Folder::list(&archive.bucket, from).await?;
         let mut image = archive.image(from, folder, id).await?;
