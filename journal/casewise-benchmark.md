@@ -34,3 +34,22 @@ These only show that it works. Both are of `78f40ed8`, for 10 s, on four cores o
 | `casewise-many --scale 0.03` | 609 | 1.9 | 52 | 8; 143 |
 
 At such scales each node has the least cache, 64 MiB, and neither run's fetches from the bucket had ended after 45 s of warming. The report says when that is so.
+
+## Other databases, as services
+
+`benchmarks/services/run` pins each server to one core, so that a client in Python can keep it busy, and counts queries for each second of CPU.
+
+No package of Qdrant's server was available, and its Rust crate needs a newer compiler than ours. So its engine runs behind a server in Python, and only the CPU inside its
+calls is charged. That is less than any real server costs. Subtracting the cost of an empty request was the alternative, and has more noise than the figure.
+
+The first run only shows that it works. **Freshet was a debug build,** the machine was busy, and the largest tenant had 40,000 rows, of which 30,000 were real passages.
+
+| | Recall | CPU ms a query | With writes | Rows written a second, of 300 |
+|---|--:|--:|--:|--:|
+| Freshet | 0.9999 | 0.36 | 0.42 | 300 |
+| Qdrant's engine | 0.994 | 0.20 | 0.27 | 300 |
+| | 0.976 | 0.15 | 0.18 | 300 |
+| pgvector | 0.996 | 3.1 | 3.4 | 22 |
+| | 0.977 | 1.7 | 2.5 | 22 |
+
+With tenants this small a search is cheap, and the serving that only Freshet is charged for probably decides. pgvector's one writer shares its core with eight busy readers.

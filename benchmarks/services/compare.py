@@ -18,11 +18,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from corpus import ONE_IN, Query, Rows, Source
 from freshet_service import Freshet
 from pgvector_service import Pgvector
 from qdrant_service import Qdrant
 from service import Service, Setting
+from workload import ONE_IN, Query, Rows, Source
 
 TARGETS = [0.96, 0.99]
 # No more thorough setting is tried once one finds this much.

@@ -11,8 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from corpus import TOP_K, Query, Rows, Vectors
 from service import Client, Service, Setting
+from workload import TOP_K, Query, Rows, Vectors
 
 BATCH_ROWS = 2_000
 MAX_WAIT_SECONDS = 600

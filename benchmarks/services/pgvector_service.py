@@ -12,8 +12,8 @@ from pathlib import Path
 from typing import Any
 
 import psycopg
-from corpus import ATTRIBUTES, TOP_K, Query, Rows, Vectors
 from service import Client, Service, Setting, free_port
+from workload import ATTRIBUTES, TOP_K, Query, Rows, Vectors
 
 SETTINGS = [
     "listen_addresses=127.0.0.1",

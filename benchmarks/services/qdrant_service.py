@@ -12,8 +12,8 @@ from multiprocessing import connection
 from pathlib import Path
 from typing import Any
 
-from corpus import ATTRIBUTES, TOP_K, Query, Rows
 from service import Client, Service, Setting
+from workload import ATTRIBUTES, TOP_K, Query, Rows
 
 EFS = [10, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512, 1024]
 BATCH_ROWS = 2_000

@@ -7,7 +7,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from corpus import Query, Rows
+from workload import Query, Rows
 
 # How hard a search tries. Its meaning is the service's own.
 Setting = int
