@@ -74,11 +74,7 @@ impl Node {
             Ok(held) => held,
             Err(error) => return Some(Outcome::from(error).encode()),
         };
-        let outcome = if !attempt.trusts_clocks && self.cluster().has_lease() {
-            Box::pin(self.owner().attempt_without_lease(&request, attempt, now)).await
-        } else {
-            self.owner().attempt(&request, attempt, now).await
-        };
+        let outcome = self.owner().attempt(&request, attempt, now).await;
         Some(outcome.encode())
     }
 
