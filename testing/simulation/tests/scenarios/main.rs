@@ -109,8 +109,6 @@ fn tell(adjust: impl Fn(&mut Plan), story: impl AsyncFn(&Client)) {
     }
 }
 
-}
-
 /// For a cluster that collects a deleted namespace at once.
 fn without_undo(plan: &mut Plan) {
     plan.settings.retention = Some(Duration::ZERO);
