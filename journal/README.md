@@ -15,7 +15,7 @@ The testers and reviewers that these pages mention were language models.
 - [The headline's last tenth: cold caches](cold-caches.md)
 - [Every bug since `2dae3d4`](bugs/README.md), and [earlier bugs found by the checks](bugs.md)
 - [The cases that first showed the bugs, run together](first-cases.md)
-- [Tests that were changed](changed-tests.md)
+- [Tests that were changed](changed-tests.md), and [those that went with the lease and the inquiry](retired-tests/proof.md)
 - [Tests without their fixes](tests-without-their-fixes.md)
 - [Where the documents contradicted each other](contradictions.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
@@ -30,6 +30,7 @@ The testers and reviewers that these pages mention were language models.
 - [Sponsors: a fresh answer in one hop, trusting no clock](sponsors.md)
 - [A commit in one round trip: two keys for each slot](two-keys.md)
 - [Evidence that a lost node has ended](evidence.md)
+- [One proof: sponsors by default, no lease, and no inquiry](one-proof.md)
 - [Failure detection and roster changes](failure-detection.md)
 - [Handover, failover and outages under load](handover.md)
 - [Replica and owner](roles.md)
@@ -39,12 +40,14 @@ The testers and reviewers that these pages mention were language models.
 - [One rule for resends](one-rule-for-resends.md)
 - [One cluster, one location](locations.md)
 - [Hedging, retries and time limits](hedging.md)
+- [Deadly requests: deleting the witnesses](deadly-requests.md)
 - [A full link to the bucket](full-links.md)
 - [Suspicions, and what came of them](suspicions.md)
 - [A search for deadly requests](deadly-requests.md)
 
 ## Segments and their life
 - [Formats that can change](formats.md)
+- [One format at run time](one-format.md)
 - [Folding, merging and publishing](publishing.md)
 - [What ingestion costs, and folding small tails late](late-folds.md)
 - [A budget of PUTs for many busy namespaces](put-budget.md)
@@ -133,6 +136,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 ## Operating it
 - [Damaged key files, and who else is on loopback](access.md)
 - [Listing, revoking and limiting keys](key-lifecycle.md)
+- [A tenant is an id](tenant-ids.md)
 - [One record for each request: the audit log, usage and slow queries](request-records.md)
 - [Proof of erasure, and sizes in the list call](erasure.md)
 - [Leads about undoing, purges and backups](leads-of-undo-and-backups.md)

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster, Rpc, Service, Wire};
-use freshet_model::{CopyRequest, Error, Name};
+use freshet_cluster::{Incarnation, Rpc, Service, Wire};
+use freshet_model::{CopyRequest, Error, Metadata, Name};
 use freshet_namespace::{Failure, PartCall, Probes, QueryText};
 use freshet_storage::receipts::RequestHash;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,7 @@ pub(crate) struct Request {
     #[serde(skip)]
     pub(crate) api_key: Option<KeyId>,
     /// For a request whose body may ask for more: the source of a copy, or the end of `read_only`.
+    /// Also for a tenant's request whose reply may name another namespace.
     pub(crate) grant: Option<Arc<Grant>>,
     pub(crate) idempotency_key: Option<RequestHash>,
     /// Whether that key is a random UUID.
@@ -110,6 +111,21 @@ impl Request {
         }
     }
 
+    /// Makes the source of the copy in its body a full name.
+    pub(crate) fn resolve_source(&self, copy: &mut CopyRequest) {
+        if let Some(grant) = &self.grant {
+            copy.source = grant.resolve(&copy.source);
+        }
+    }
+
+    /// The reply that gives its client this `metadata`.
+    pub(crate) fn render_metadata(&self, mut metadata: Metadata) -> Vec<u8> {
+        if let (Some(grant), Some(branching)) = (&self.grant, &mut metadata.properties.branching) {
+            branching.parent = grant.show(&branching.parent);
+        }
+        freshet_api::render_metadata(&metadata)
+    }
+
     pub(crate) fn may_copy(&self, copy: &CopyRequest) -> bool {
         self.grant.as_ref().is_some_and(|grant| {
             grant.covers(&copy.source)
@@ -131,13 +147,9 @@ pub(crate) struct Attempt {
     /// Set if a follower may answer, to the digest of the replica set that the router knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) known_replicas: Option<u64>,
-    /// The router, and the node that passed the attempt on for it, unless their clocks are trusted
-    /// to show a pause.
+    /// The router, and the node that passed the attempt on for it.
     #[serde(default)]
     pub(crate) holders: [Option<Incarnation>; 2],
-    /// Whether the router has a lease. If not, the answer must rest on nobody else's either.
-    #[serde(default)]
-    pub(crate) trusts_clocks: bool,
     /// Set if the router could have been frozen with this change in hand, unknown to itself, until that long ago.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) unwatched_until: Option<Duration>,
@@ -150,21 +162,11 @@ pub(crate) struct Attempt {
 #[allow(clippy::large_enum_variant, reason = "nearly all are requests, which a box would slow")]
 pub(crate) enum Message {
     /// Answered with an [`Outcome`].
-    Request {
-        request: Request,
-        attempt: Attempt,
-        /// How a router without `format-5` asks for a detour, while a cluster is being upgraded.
-        #[serde(default, skip_serializing)]
-        onward: Option<Incarnation>,
-    },
+    Request { request: Request, attempt: Attempt },
     /// Answered with nothing.
     Probe,
     /// Answered with the node's report for the cluster's status.
     Report,
-    /// Answered with what the witness has [`Recalled`].
-    Note(Note),
-    /// The sender has lived to see the end of these, its own incarnations. Answered with nothing.
-    Outlived(Vec<Incarnation>),
     /// Answered with the [`Steps`] of the query that has this id.
     Steps { request: u64 },
     /// Answered with the body of the deferred change that has this id, or with nothing if it is gone.
@@ -188,67 +190,6 @@ pub(crate) struct Steps {
 
 impl Wire for Steps {}
 
-/// Tells a witness what has become of a resend at one node.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Note {
-    pub(crate) fingerprint: u64,
-    pub(crate) node: Incarnation,
-    pub(crate) stage: Stage,
-    #[serde(default)]
-    pub(crate) retry_count: u8,
-    /// How long ago that was, if this repeats a message. It says nothing of attempts since then.
-    #[serde(default, skip_serializing_if = "Duration::is_zero")]
-    pub(crate) age: Duration,
-    /// The receiver is no witness at present, so it would not be told of the next attempt.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) is_for_bystander: bool,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Stage {
-    /// It is going there.
-    Sent,
-    /// That node seems dead already, so the router only asks what the witness recalls.
-    NotSent,
-    /// It has come back, or was withdrawn.
-    Back,
-    /// It has been served, so whatever became of the nodes that had it before was not its doing.
-    Served,
-    /// The node has died, and the client has been told not to send it again.
-    GivenUp,
-}
-
-/// What a witness knows that bears on one request.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Recalled {
-    /// The nodes that a resend of it went to, and has not come back from, with how long ago it went.
-    pub(crate) holders: Vec<(Incarnation, Duration)>,
-    /// If there are any holders, the last nodes that were lost, with how long ago that was.
-    pub(crate) lost: Vec<(Member, Duration)>,
-    /// If there are any holders, the incarnations that are known not to have died.
-    #[serde(default)]
-    pub(crate) survivors: Vec<Incarnation>,
-    /// The nodes that had it before it was served, and not since. Another witness may have missed that.
-    #[serde(default)]
-    pub(crate) acquitted: Vec<Incarnation>,
-    /// The retry count with which it was first given up, if it has been.
-    #[serde(default)]
-    pub(crate) given_up_at: Option<u8>,
-}
-
-impl Recalled {
-    /// Adds what another witness recalls.
-    pub(crate) fn merge(&mut self, other: Self) {
-        self.holders.extend(other.holders);
-        self.lost.extend(other.lost);
-        self.survivors.extend(other.survivors);
-        self.acquitted.extend(other.acquitted);
-        self.given_up_at = self.given_up_at.max(other.given_up_at);
-    }
-}
-
-impl Wire for Recalled {}
-
 /// How an attempt ended.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
@@ -264,18 +205,6 @@ pub(crate) enum Outcome {
     NotAReplica,
     /// The query's segments were collected while it ran, so it deserves the time to begin again.
     SnapshotLost,
-}
-
-impl Outcome {
-    /// The nearest outcome that every member of `roster` can read.
-    pub(crate) fn readable_by(self, roster: &Roster) -> Self {
-        match self {
-            Self::SnapshotLost if !roster.all_have(FORMAT_5) => {
-                Self::Unavailable(Error::SnapshotLost.to_string())
-            }
-            outcome => outcome,
-        }
-    }
 }
 
 impl From<Error> for Outcome {

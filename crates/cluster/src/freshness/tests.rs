@@ -25,7 +25,7 @@ impl Process {
     fn new(token: u64, sponsors: usize, roster: Roster) -> Self {
         let (name, now) = (founder(token), Instant::after_boot(ms(1_000)));
         let view = View::new(None, roster, Some(name), now);
-        let mut freshness = Freshness::new(Duration::ZERO, sponsors, now);
+        let mut freshness = Freshness::new(sponsors, now);
         freshness.on_view(&view, now, now);
         freshness.on_shown(now);
         Self { name, freshness, view, now }
@@ -214,11 +214,6 @@ fn an_idle_node_gives_its_sponsors_up_and_then_needs_no_fence() {
     node.land(&again);
     node.raise_floor();
     assert_eq!(node.freshness.sponsors(), 3);
-}
-
-#[test]
-fn no_sponsor_is_taken_while_an_older_build_could_join() {
-    assert!(Process::new(0, 3, roster_of(5)).propose().is_empty());
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | *watched*: the next two in the ring, and any in doubt | every 150 ms | evicting it, and our own health |
 //! | whose link is in use or bad | every 400 ms | detours |
-//! | one of the next 64 nodes, if we have no lease | every 400 ms | its clock |
+//! | one of the next 64 nodes | every 400 ms | its clock |
 //!
 //! A watched peer also gets a large ping every 2 s, which evicts nobody.
 
@@ -20,7 +20,7 @@ use super::detector::{Health, Liveness, WITNESSES, Watch};
 use super::link::{Bridge, Link, SAMPLE_INTERVAL};
 use super::self_check::{Signs, Vitals};
 use super::witnessed::Witnessed;
-use crate::{FORMAT_5, Incarnation, Role, View};
+use crate::{Incarnation, Role, View};
 
 const WATCHED: usize = 2;
 /// Each suspect widens the watch, since those that it watched may have failed with it.
@@ -62,15 +62,11 @@ pub(crate) struct PeerTable {
     peers: BTreeMap<Incarnation, Peer>,
     pub(crate) witnessed: Witnessed,
     /// `None` if this process trusts its own clock.
-    pub(crate) clocks: Option<PeerClocks>,
+    pub(crate) clocks: PeerClocks,
 }
 
 /// What is fed in.
 impl PeerTable {
-    pub(crate) fn new(trusts_clock: bool) -> Self {
-        Self { clocks: (!trusts_clock).then(PeerClocks::default), ..Self::default() }
-    }
-
     pub(crate) fn on_view(&mut self, view: &View, now: Instant) {
         let is_reborn = std::mem::replace(&mut self.me, view.me) != view.me;
         let members = view.roster.members.iter().map(|member| member.incarnation);
@@ -90,10 +86,8 @@ impl PeerTable {
             Some(me) => self.ring.sort_by_key(|member| member.token.wrapping_sub(me.token)),
             None => self.ring.clear(),
         }
-        if let Some(clocks) = &mut self.clocks {
-            let wanted = clocks.on_view(view);
-            self.peers.iter_mut().for_each(|(it, peer)| peer.is_clock_wanted = wanted.contains(it));
-        }
+        let wanted = self.clocks.on_view(view);
+        self.peers.iter_mut().for_each(|(it, peer)| peer.is_clock_wanted = wanted.contains(it));
     }
 
     /// `peer` has answered a call of any kind.
@@ -172,7 +166,6 @@ impl PeerTable {
     /// Those that are due. `random` picks the witnesses.
     pub(crate) fn take_pings(&mut self, view: &View, health: Health, random: u64) -> Vec<Ping> {
         let (now, neighbours) = (health.now, self.neighbours(view, health));
-        let may_be_large = view.roster.all_have(FORMAT_5);
         let (mut pings, mut accused) = (Vec::new(), Vec::new());
         for (&incarnation, peer) in &mut self.peers {
             let is_suspect = peer.liveness.is_suspect(health);
@@ -190,7 +183,7 @@ impl PeerTable {
                 let samples_link = peer.link.take_sample(now);
                 pings.push(Ping::Direct { peer: incarnation, is_watched, samples_link });
             }
-            if is_watched && may_be_large && now >= peer.next_large_ping {
+            if is_watched && now >= peer.next_large_ping {
                 peer.next_large_ping = now + LARGE_PING_INTERVAL;
                 pings.push(Ping::Large(incarnation));
             }
@@ -253,8 +246,7 @@ impl PeerTable {
             Bridge::Unknown => None,
         };
         let is_fit = |it: &Incarnation| {
-            let reads_detours = view.member(*it).is_some_and(|it| view.roster.has(it, FORMAT_5));
-            reads_detours && can_bridge(view, *it, peer) && !self.is_link_bad(*it)
+            view.member(*it).is_some() && can_bridge(view, *it, peer) && !self.is_link_bad(*it)
         };
         let third = known.into_iter().chain(self.others(peer, random())).find(is_fit)?;
         self.update(third, |third| third.link.is_used = true);

@@ -1,7 +1,7 @@
 //! One node's ownership of one namespace, for one epoch.
 //!
-//! A tenure begins only once the claim has succeeded, earlier epochs are sealed and the quarantine is
-//! over. Its end is final: to serve again, the node must claim a new epoch.
+//! A tenure begins only once the claim has succeeded, and earlier epochs are sealed.
+//! Its end is final: to serve again, the node must claim a new epoch.
 //!
 //! A follower may read a head before the owner hears that it was saved. So from sending a swap that
 //! raises the generation until it has applied it, the owner is *silent*: it gives no reply that is
@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_bucket::Swapped;
-use freshet_cluster::{FORMAT_6, FORMAT_7, Incarnation};
+use freshet_cluster::Incarnation;
 use freshet_host::{Instant, Share};
 use freshet_model::{Encryption, Error, Name};
 use freshet_storage::age::{Age, AgeClock};
@@ -223,11 +223,6 @@ impl Tenure {
         slot.epoch < self.epoch && self.inherited_end.is_some_and(is_end)
     }
 
-    /// Whether the swap of a handover may have been sent.
-    pub fn is_in_overlap(&self) -> bool {
-        self.fence.is_in_overlap()
-    }
-
     /// Fails while the owner must be silent. Call it *before* reading the state for a reply.
     pub(crate) fn check_not_silent(&self) -> Result<(), Error> {
         let sent = self.sent_generation.load(Ordering::SeqCst);
@@ -346,9 +341,6 @@ impl Tenure {
             effort_hint: None,
             ..saved.head.revised(self.context.host.random())
         };
-        if self.context.cluster.view().roster.is_on(FORMAT_6) {
-            head.begin_mirroring();
-        }
         if self.inherited_end.is_some() {
             head.record_ends_before(self.epoch);
         }
@@ -385,7 +377,6 @@ impl Tenure {
             self.floor
                 .note_head(&head, head.change_since(&saved.head).filter(|_| !is_shown_already));
         }
-        self.fence.note_head(&head);
         self.digesting.note_head(&head);
         self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
         *self.purge_within.lock() = head.purging.within;
@@ -399,11 +390,8 @@ impl Tenure {
         self.replica.read(|state| state.documents.encryption())
     }
 
-    /// Fails unless rows can be stored under `encryption`. An indexer of an older build would ignore a key.
+    /// Fails unless rows can be stored under `encryption`.
     pub(crate) async fn check_may_encrypt(&self, encryption: &Encryption) -> Result<(), Error> {
-        if encryption.is_some() {
-            self.context.check_format_6_is_on("a customer-managed key")?;
-        }
         self.context.keys.check_writable(&self.name, encryption).await
     }
 
@@ -457,9 +445,7 @@ impl Tenure {
 /// The age takes in the time for which this node has known the head's receipts, so that no restart loses that.
 fn inherit_age(context: &Context, head: &mut Head, state: &State, now: Instant) -> (Age, Instant) {
     let saved = state.tail_receipts().map(|receipt| receipt.issued).fold(head.age, Ord::max);
-    if context.cluster.view().roster.is_on(FORMAT_7) {
-        head.skip_to_age(saved);
-    }
+    head.skip_to_age(saved);
     let known = context.inherited_receipts.clock(head, AgeClock::resume(saved, now));
     // Whatever else is dated by the age may be newer than those receipts, and would end early.
     let dates_only_receipts = state.documents.existing().is_ok()

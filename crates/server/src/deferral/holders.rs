@@ -229,7 +229,7 @@ impl Owner {
 
     fn living_peers(&self, holders: Holders) -> Vec<Incarnation> {
         let view = self.cluster.view();
-        let is_evicted = |node| matches!(view.standing(node), Standing::Evicted { .. });
+        let is_evicted = |node| matches!(view.standing(node), Standing::Evicted);
         holders
             .nodes()
             .filter(|it| !view.own_incarnations.contains(it) && !is_evicted(*it))

@@ -24,10 +24,7 @@ impl Strike {
             let slots = world.storage.whole_slots(&self.name());
             if let Some(&last) = slots.last() {
                 let (slot, side) = (dice.pick(&[last, dice.pick(&slots)]), dice.pick(&Side::BOTH));
-                // During an upgrade, a seal may get two keys in an epoch whose slots have only one that counts.
-                if self.head().is_some_and(|head| head.mirrors(slot.epoch)) {
-                    self.spoil(slot, side);
-                }
+                self.spoil(slot, side);
             }
             sleep(dice.span(ms(400))).await;
         }
@@ -177,9 +174,8 @@ impl Strike {
 
     /// Whether a node has come to serve a later epoch than that of `slot`.
     async fn await_successor(&self, slot: Position) -> bool {
-        let limit = TAKEOVER_TIME + self.fleet.plan.lease;
         let is_served = |head: Head| head.epoch > slot.epoch && self.is_served_under(&head);
-        self.world().wait_for(limit, || self.head().is_some_and(is_served)).await.is_some()
+        self.world().wait_for(TAKEOVER_TIME, || self.head().is_some_and(is_served)).await.is_some()
     }
 
     fn is_served_under(&self, head: &Head) -> bool {

@@ -2,7 +2,6 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
 mod absences;
-mod acquittals;
 mod background_copies;
 mod backup_purges;
 mod backup_races;
@@ -108,17 +107,6 @@ fn tell(adjust: impl Fn(&mut Plan), story: impl AsyncFn(&Client)) {
         });
         told.unwrap_or_else(|reason| panic!("seed {seed}: {reason}"));
     }
-}
-
-/// The most that a follower's probe takes longer than under a lease, which lets it read the head beside the log.
-fn second_trip_of_a_probe(fleet: &Fleet) -> Duration {
-    if fleet.plan.lease.is_zero() { ms(200) } else { Duration::ZERO }
-}
-
-/// For a cluster in which log slots still have one key.
-fn without_mirrors(plan: &mut Plan) {
-    let place = features::ALL.iter().position(|it| *it == features::FORMAT_6);
-    plan.features = &features::ALL[..place.unwrap()];
 }
 
 /// For a cluster that collects a deleted namespace at once.

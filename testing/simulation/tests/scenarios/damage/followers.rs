@@ -2,17 +2,18 @@
 
 use freshet_governor::Gauge;
 
+use freshet_simulation::{NOISY_BALLAST_ID, noise};
+
 use super::*;
-use crate::followers::edit_roster;
 
 const FLOOR: &str = "floors/tenant";
 
 /// Tells a story of an owner, and a follower that hears nothing from it. Nothing is indexed.
 fn tell_of_deaf_follower(story: impl AsyncFn(&Client, usize, usize)) {
-    for lease in [ms(0), ms(1_000)] {
+    for sponsors in [0, 3] {
         let told = world::run(0, async |world| {
             let mut plan = Plan::default();
-            (plan.indexers, plan.lease) = (0, lease);
+            (plan.indexers, plan.sponsors) = (0, sponsors);
             let client = Client::new(Fleet::launch(&world, plan));
             client.fleet.settle().await;
             let (owner, follower) = create_with_follower(&client).await;
@@ -78,9 +79,8 @@ async fn lose_a_run(client: &Client, owner: usize, length: u64, last: Operation)
 #[test]
 fn a_follower_notices_a_run_of_lost_entries() {
     // A peek does not read all of a large entry.
-    for (length, last) in [(2, 19), (18, 19), (1, BALLAST_ID), (2, BALLAST_ID)] {
+    for (length, last) in [(2, 19), (18, 19), (1, NOISY_BALLAST_ID), (2, NOISY_BALLAST_ID)] {
         tell_of_deaf_follower(async |client, owner, follower| {
-            edit_roster(client, |roster| roster.features.clear());
             sleep(ms(2_000)).await;
             lose_a_run(client, owner, length, upsert(client, [last], 1)).await;
             for _ in 0..3 {
@@ -165,7 +165,6 @@ async fn answers_beside_a_large_entry(
     memory_bytes: u64,
 ) -> bool {
     let world = &client.fleet.world;
-    edit_roster(client, |roster| roster.features.clear());
     succeed(client, owner, upsert(client, [BALLAST_ID], 1)).await;
     succeed(client, owner, remove(0)).await;
     for _ in 0..3 {
@@ -179,7 +178,7 @@ async fn answers_beside_a_large_entry(
     });
     let _held = has_overtaken.then(|| world.hold_append(owner, slot(NAME, 1, 3)));
     client.try_once(owner, NAME, remove(1), ms(1_000)).await;
-    let patch = json!({"patch_rows": [{"id": BALLAST_ID, "ballast": "-".repeat(6_000_000)}]});
+    let patch = json!({"patch_rows": [{"id": BALLAST_ID, "ballast": noise(6_000_000)}]});
     let write = client.status_of(owner, "POST", format!("/v2/namespaces/{NAME}"), patch);
     let _ = tokio::time::timeout(ms(1_000), write).await;
     assert!(world.storage.read(&slot(NAME, 1, 4)).unwrap().len() > 6_000_000);
@@ -233,10 +232,10 @@ fn a_deaf_follower_answers_from_no_entry_for_which_its_node_has_no_memory() {
 
 #[test]
 fn a_gap_that_a_paused_owner_left_costs_a_probe_no_round_trip() {
-    // Without a lease the owner gets 300 ms first.
-    for (lease, limit) in [(ms(1_000), ms(260)), (ms(0), ms(720))] {
+    // Without sponsors the owner gets 300 ms first.
+    for (sponsors, limit) in [(3, ms(460)), (0, ms(720))] {
         tell(
-            |plan| (plan.lease, plan.settings.grace, plan.indexers) = (lease, ms(30_000), 0),
+            |plan| (plan.sponsors, plan.settings.grace, plan.indexers) = (sponsors, ms(30_000), 0),
             async |client| {
                 let (world, (owner, follower)) =
                     (&client.fleet.world, create_with_follower(client).await);

@@ -79,6 +79,18 @@ fn tell_afresh<T>(story: impl AsyncFnOnce(&Rig) -> T) -> T {
     tell_from(0, &Objects::new(), story).unwrap_or_else(|reason| panic!("{reason}"))
 }
 
+/// What a build from before `format-6` would have stored: each slot has one key, and no end of an
+/// epoch is final.
+fn without_mirrors(mut objects: Objects) -> Objects {
+    objects.retain(|key, _| !is_mirror(key));
+    for (_, body) in objects.iter_mut().filter(|(key, _)| key.starts_with("heads/")) {
+        let mut head = freshet_storage::head::Head::decode(body).unwrap();
+        head.mirroring = None;
+        *body = head.encode();
+    }
+    objects
+}
+
 /// Creates the namespace, and lets another node come to follow it. Gives the owner and that node.
 async fn create_with_follower(client: &Client) -> (usize, usize) {
     let (owner, follower) = create(client).await;
@@ -91,6 +103,15 @@ async fn create_with_follower(client: &Client) -> (usize, usize) {
 const IMPORT_KEY: &str = "load";
 
 impl Rig {
+    /// Kills every process, and leaves the bucket [`without_mirrors`].
+    async fn lose_mirrors(&self) {
+        self.kill_all_and_let_requests_land().await;
+        let older = without_mirrors(self.objects());
+        for key in self.objects().keys() {
+            self.world.storage.overwrite_one(key, older.get(key).cloned());
+        }
+    }
+
     /// Through the first node that runs. Resends for a while as long as the answer is a 503.
     async fn call(&self, method: &str, path: &str, body: Value, key: Option<&str>) -> (u16, Value) {
         let door = self.fleet.addresses().find(|it| self.fleet.node(*it).is_some()).unwrap();
