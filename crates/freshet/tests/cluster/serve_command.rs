@@ -39,7 +39,7 @@ async fn start(command: &mut Command, label: &str, key_file: &Path) -> Running {
         if let Some(url) = line.strip_prefix(label) {
             let bearer = format!("Bearer {}", std::fs::read_to_string(key_file).unwrap().trim());
             let client = Client::new(url).with_header("authorization", &bearer);
-            return Running { child, url: url.into(), client: client };
+            return Running { child, url: url.into(), client };
         }
     }
 }
