@@ -37,14 +37,17 @@ The testers and reviewers that these pages mention were language models.
 - [Followers: strong reads on a node that is not the owner](replicas.md)
 - [Late duplicates](late-duplicates.md)
 - [Deferrals and probes](deferrals-and-probes.md)
+- [One rule for resends](one-rule-for-resends.md)
 - [One cluster, one location](locations.md)
 - [Hedging, retries and time limits](hedging.md)
+- [Deadly requests: deleting the witnesses](deadly-requests.md)
 - [A full link to the bucket](full-links.md)
 - [Suspicions, and what came of them](suspicions.md)
 - [A search for deadly requests](deadly-requests.md)
 
 ## Segments and their life
 - [Formats that can change](formats.md)
+- [One format at run time](one-format.md)
 - [Folding, merging and publishing](publishing.md)
 - [What ingestion costs, and folding small tails late](late-folds.md)
 - [A budget of PUTs for many busy namespaces](put-budget.md)

@@ -56,13 +56,12 @@ pub use owner::fence::floor_keeper::FirstFloor;
 pub use owner::leaving::Leaving;
 pub use owner::part::Part;
 pub use owner::renewals::MAX_READER_SILENCE;
-pub use owner::retention::check_undo_is_on;
 pub use owner::tenure::Tenure;
 pub use owner::write::FirstBinding;
 pub use parts::holder::{
     HeldPart, answer_cache_call, is_cache_call, is_handing_parts_over, wipe_caches,
 };
-pub use receipts::identity::{Identity, KeyOrigin, Reach};
+pub use receipts::identity::{Identity, KeyOrigin};
 pub use receipts::presence::{ClockReading, MAX_PROBES, Presence, Probes};
 pub use released::Released;
 pub use replica::{Activity, Freshness, Replica, Usage};

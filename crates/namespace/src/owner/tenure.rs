@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_bucket::Swapped;
-use freshet_cluster::{FORMAT_6, FORMAT_7, Incarnation};
+use freshet_cluster::Incarnation;
 use freshet_host::{Instant, Share};
 use freshet_model::{Encryption, Error, Name};
 use freshet_storage::age::{Age, AgeClock};
@@ -74,6 +74,8 @@ pub struct Tenure {
     /// When a copy filled the namespace, while writes wait for the rewriting of its overdue rows.
     pub(crate) filled_overdue: parking_lot::Mutex<Option<Instant>>,
     pub(crate) clock: AgeClock,
+    /// The [date](freshet_storage::head::Deletion::dated) of the last deletion before this tenure.
+    earlier_deletion: Option<(Age, i64)>,
     /// When the receipts of the head that began the tenure may go, whatever the age.
     pub(crate) inherited_expiry: Instant,
     pub(crate) replica: Arc<Replica>,
@@ -151,6 +153,7 @@ impl Tenure {
             ),
             replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(age, now),
+            earlier_deletion: saved.head.deletion.and_then(|it| it.dated),
             inherited_expiry,
             renewals: Renewals::new(&saved.head.copies, age),
             digesting: Digesting::new(&saved.head),
@@ -281,6 +284,16 @@ impl Tenure {
         self.clock.age_at(self.context.host.now())
     }
 
+    /// At least this much time has passed since the namespace had that `age`. The age never gains on real time,
+    /// but it loses what an owner that died had not saved. The date of a later deletion makes up for that.
+    pub(crate) fn least_time_since(&self, age: Age) -> Duration {
+        /// The store tells its time in whole seconds, to each of two nodes.
+        const ERROR_MS: i64 = 3_000;
+        let date = self.earlier_deletion.filter(|(then, _)| age <= *then).map(|(_, date)| date);
+        let by_date_ms = date.map_or(0, |date| self.context.bucket.time_of_day() - date - ERROR_MS);
+        self.age().0.saturating_sub(age.0).max(Duration::from_millis(by_date_ms.max(0) as u64))
+    }
+
     /// What the head should record of the tail. `None` if that has not been read.
     pub(crate) fn old_entries(&self) -> Option<OldEntries> {
         let of = |state: &State| {
@@ -328,9 +341,6 @@ impl Tenure {
             effort_hint: None,
             ..saved.head.revised(self.context.host.random())
         };
-        if self.context.cluster.view().roster.is_on(FORMAT_6) {
-            head.begin_mirroring();
-        }
         if self.inherited_end.is_some() {
             head.record_ends_before(self.epoch);
         }
@@ -367,7 +377,6 @@ impl Tenure {
             self.floor
                 .note_head(&head, head.change_since(&saved.head).filter(|_| !is_shown_already));
         }
-        self.fence.note_head(&head);
         self.digesting.note_head(&head);
         self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
         *self.purge_within.lock() = head.purging.within;
@@ -381,11 +390,8 @@ impl Tenure {
         self.replica.read(|state| state.documents.encryption())
     }
 
-    /// Fails unless rows can be stored under `encryption`. An indexer of an older build would ignore a key.
+    /// Fails unless rows can be stored under `encryption`.
     pub(crate) async fn check_may_encrypt(&self, encryption: &Encryption) -> Result<(), Error> {
-        if encryption.is_some() {
-            self.context.check_format_6_is_on("a customer-managed key")?;
-        }
         self.context.keys.check_writable(&self.name, encryption).await
     }
 
@@ -439,9 +445,7 @@ impl Tenure {
 /// The age takes in the time for which this node has known the head's receipts, so that no restart loses that.
 fn inherit_age(context: &Context, head: &mut Head, state: &State, now: Instant) -> (Age, Instant) {
     let saved = state.tail_receipts().map(|receipt| receipt.issued).fold(head.age, Ord::max);
-    if context.cluster.view().roster.is_on(FORMAT_7) {
-        head.skip_to_age(saved);
-    }
+    head.skip_to_age(saved);
     let known = context.inherited_receipts.clock(head, AgeClock::resume(saved, now));
     // Whatever else is dated by the age may be newer than those receipts, and would end early.
     let dates_only_receipts = state.documents.existing().is_ok()

@@ -2,7 +2,6 @@
 
 use std::num::NonZeroU32;
 
-use freshet_cluster::FORMAT_6;
 use freshet_model::{Error, refuse};
 use freshet_storage::features::FORMAT_8;
 use http::request::Parts as Head;
@@ -11,7 +10,6 @@ use super::Node;
 use crate::authorized::Authorized;
 use crate::deferral::Token;
 use crate::endpoint::{Endpoint, Operation, fetched_token};
-use crate::forward::Request;
 use crate::identity;
 use crate::keys::quotas::CountedConnection;
 use crate::keys::{Access, Grant};
@@ -35,9 +33,11 @@ impl Node {
             && authorized.changes_state()
             && authorized.token.is_none()
             && identity::idempotency_key(&head.headers).is_none()
+            && !(identity::asks_to_be_deferred(&head.headers)
+                && self.0.deferrals.are_all_upgraded())
         {
-            let rule = "this cluster requires an `Idempotency-Key` header with every change: \
-                        make a new random one for each, and repeat it with each resend";
+            let rule = "this cluster requires an `Idempotency-Key` header with every change, unless that comes from a \
+                        current SDK: make a new random one for each, and repeat it with each resend";
             return Err(Error::Invalid(rule.into()).into());
         }
         Ok(authorized)
@@ -88,28 +88,10 @@ impl Node {
     }
 
     fn check_no_delete(&self, authorized: &Authorized) -> Result<(), Reply> {
-        if authorized.grant.no_delete
-            && let Some(change) = authorized.change()
-        {
-            if change == Operation::Delete {
-                return Err(Reply::may_not_delete());
-            }
-            // Only an owner reads a body, and an older one would overlook the restriction.
-            if !self.cluster().view().roster.all_have(FORMAT_6) {
-                let rule = "a key with `no_delete` cannot write until every process is upgraded";
-                return Err(Error::Invalid(rule.into()).into());
-            }
+        if authorized.grant.no_delete && authorized.change() == Some(Operation::Delete) {
+            return Err(Reply::may_not_delete());
         }
         Ok(())
-    }
-
-    /// An older owner would ignore the rows that a deletion's body names, and delete the whole namespace.
-    pub(super) fn check_for_older_owner(&self, request: &Request) -> Result<(), Error> {
-        let is_read = || self.cluster().view().roster.all_have(FORMAT_6);
-        if request.operation != Operation::Delete || request.body.is_empty() || is_read() {
-            return Ok(());
-        }
-        freshet_api::check_deletion(&request.body)
     }
 
     /// Counts a connection against its key. Unless the key says otherwise, it may have half of the

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::errors::{damaged, read_twice_if_damaged, unreachable, unreadable};
-use crate::features::{CORRECTIONS, FORMAT_6, FORMAT_7, FORMAT_8};
+use crate::features::{self, CORRECTIONS, FORMAT_6, FORMAT_7};
 use crate::head::checkpoint::CheckpointInfo;
 use crate::head::claims::{Claims, LogEnds};
 pub use crate::head::contents::Contents;
@@ -201,6 +201,9 @@ pub struct Deletion {
     pub pulse: Option<PulseMark>,
     /// The end of the log.
     pub end: Position,
+    /// The namespace's age then, and the bucket's time of day. It needs `format-8`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dated: Option<(Age, i64)>,
 }
 
 /// A run of owners, none of which could load the namespace, and so none of which added to its log.
@@ -267,7 +270,7 @@ impl HeadSummary {
 impl Stored for Head {
     const MAGIC: [u8; 4] = *b"FRHD";
     const IS_REWRITTEN: bool = true;
-    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_6, FORMAT_7, FORMAT_8];
+    const FEATURES: &[Feature] = features::ALL;
 
     /// An older build's tools do not read the roster, and would misread what this head names.
     fn required_features(&self) -> Vec<Feature> {
