@@ -32,7 +32,7 @@ Together that caused [two](bugs/lost_pulses_stop_the_cluster.md) [open](bugs/mis
 | Case | Options | Chosen |
 |---|---|---|
 | The pulse is missing | Write it anew at once, or only after a sound read of the roster | The second. A copy from before the process started lacks its pulse, but has an older roster too. Written at once, the pulse would let a write be acknowledged there. |
-| A peer has seen a newer roster than the bucket has | Distrust the bucket, as before; distrust it only while that peer is cut off; ignore it; count it as a blind spot | The last, once for each version. Owners check their heads, which still catches a roster that was put back. With either of the first two, one misled node can stop the rest. |
+| A peer has seen a newer roster than the bucket has | Distrust the bucket, as before; distrust it only while that peer is cut off; ignore it; count it as a blind spot | The last, once for each version. Owners check their heads, which still catches a roster that was put back. With either of the first two, one misled node can stop the rest. A peer is still believed once the roster's floor has been lost, until the roster next changes. Without that, a node that slept through a rollback evicted its peers on the old roster, and a test said so. |
 | The mark of a deleter's pulse, in a deleted head | Delete it, and trust the cluster's id; delete it, and excuse nothing; keep it | Kept, without the record of retired pulses. It asks no peer. By reading, the first [loses entries again](bugs/copy_deletes_our_entries.md), and the second [leaves a namespace stuck again](bugs/deletion_misses_foreign_entry.md). A process that has deleted a namespace leaves its pulse for the hourly clean-up. A foreign entry that lands after that is reported. |
 
 **What it gives back.** A node that wakes on a copy which was made while it slept, or is led to a current copy that lacks only the pulses, goes on there even if a peer knows better.

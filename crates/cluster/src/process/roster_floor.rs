@@ -10,7 +10,7 @@
 //!
 //! A floor that is missing, damaged, another cluster's or lower than it was cannot rule a rollback out.
 //! Refusing then would let one stray object stop a sound cluster. So it counts as a *blind spot*, after
-//! which each owner looks at its head before it answers. Such a floor is replaced by one with a new
+//! which each owner looks at its head before it answers, and a peer's newer roster is believed. Such a floor is replaced by one with a new
 //! origin, which is a blind spot in turn for a node that slept through both the loss and the repair.
 
 use std::collections::BTreeSet;
@@ -75,7 +75,13 @@ pub(super) async fn read(shared: &Shared) -> Result<Option<RosterVersion>, Unrea
     if !is_same {
         state.freshness.on_blind_spot();
     }
-    let Some(RosterFloor { version, .. }) = floor else { return Ok(None) };
+    let Some(RosterFloor { version, .. }) = floor else {
+        // A new cluster has yet to write its first.
+        if seen > RosterVersion(0) {
+            (state.has_lost_floor, state.heard_of) = (true, state.heard_of.max(state.told_of));
+        }
+        return Ok(None);
+    };
     if version <= view.roster.version {
         state.floor = state.floor.max(version);
     }
