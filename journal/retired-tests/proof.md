@@ -38,7 +38,7 @@ Retired:
 |---|---|
 | `a_node_that_comes_back_on_a_copy_acknowledges_nothing_there_while_a_peer_lives`, `a_peer_whose_own_inquiry_went_unanswered_still_catches_a_copy_later`, `a_node_that_wakes_on_a_copy_answers_no_query_from_it` | That a peer stops a node which wakes on a copy with its latest pulse. The test of the open bug stays. |
 | `a_node_that_is_led_to_a_copy_without_pulses_stops`, `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops` | That a missing pulse stops a process. The bucket gives the same replies as when pulses are deleted. `no_write_is_acknowledged_on_a_copy_from_before_the_node_started` covers the copies that can be told. |
-| `BUG_CLEAR_WITHOUT_PEERS` in `evidence.pml` | The peers' word beside a read. That case is now among the model's limits. |
+| `a_node_whose_clock_stood_still_answers_nothing_from_an_old_roster_while_a_peer_lives`, and `BUG_CLEAR_WITHOUT_PEERS` in `evidence.pml` | The peers' word beside a read. That case is now among the model's limits. |
 
 Changed:
 
@@ -47,3 +47,4 @@ Changed:
 | `a_cluster_whose_pulses_were_all_deleted_serves_again_by_itself`, `two_nodes_that_are_led_to_a_copy_in_an_outage_do_not_stop_the_third`, `a_node_that_is_the_first_to_change_the_roster_of_a_copy_stops_no_other` | They are no longer expected to fail. | Stricter. |
 | `a_pulse_that_is_deleted_or_damaged_is_written_anew` | No refusal is expected, and no process is restarted. | That refusal was the bug. |
 | `a_node_that_is_led_to_a_copy_in_an_outage_stops_no_other` | It has sponsors too, pauses a peer in every case, and checks while the misled node still runs. | Stricter. |
+| `a_node_on_a_copy_never_joins_the_original_whose_roster_is_replicated_to_it` | It waits a second between killing the standby and leading its endpoint back, as the other stories do. | The story itself led the standby's last PUTs to the original. Its assertions are the same. |

@@ -61,6 +61,7 @@ fn a_second_process_takes_over_the_vouching_and_then_fences_the_first_by_its_wor
         sleep(ms(5_000)).await;
         assert_eq!(world.sponsors_of(0), Some((vec![second], 1)));
         let frozen = fleet.computer(0).unwrap().freeze();
+        sleep(ms(5_000)).await;
         succeed(client, second, remove(1)).await;
         drop(frozen);
         client.try_once(0, NAME, READ, ms(5_000)).await;

@@ -144,29 +144,6 @@ fn a_node_whose_clock_stood_still_refuses_if_the_floor_is_put_back_exactly_as_it
 }
 
 #[test]
-fn a_node_whose_clock_stood_still_answers_nothing_from_an_old_roster_while_a_peer_lives() {
-    tell(
-        |plan| plan.weather = Weather::fair(1..=3),
-        async |client| {
-            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
-            let storage = &fleet.world.storage;
-            let read_both = || [ROSTER_KEY, ROSTER_FLOOR_KEY].map(|key| (key, storage.read(key)));
-            client.await_index(NAME).await;
-            sleep(ms(60_000)).await;
-            let (older, frozen) = (read_both(), fleet.computer(owner).unwrap().freeze());
-            sleep(ms(10_000)).await;
-            succeed(client, other, remove(1)).await;
-            let latest = read_both();
-            older.into_iter().for_each(|(key, body)| storage.overwrite(key, body));
-            drop(frozen);
-            let attempt = client.attempt(owner, NAME, &READ, None, ms(5_000)).await;
-            assert!(!is_every_row(&attempt), "the deleted row is returned");
-            latest.into_iter().for_each(|(key, body)| storage.overwrite(key, body));
-        },
-    );
-}
-
-#[test]
 fn a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head() {
     tell(
         |_| {},

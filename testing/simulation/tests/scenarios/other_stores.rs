@@ -43,6 +43,7 @@ fn a_node_on_a_copy_never_joins_the_original_whose_roster_is_replicated_to_it() 
                 assert!(members.iter().all(|it| it.address != standby.to_string()));
             }
             fleet.kill(standby);
+            sleep(ms(1_000)).await;
             storage.lead_to(standby, storage.objects.clone());
         },
     );
