@@ -72,8 +72,8 @@ fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_only_once_a_round_tri
 
 #[test]
 fn no_write_is_acknowledged_on_a_copy_that_has_the_pulse_but_lacks_the_last_entry() {
-    // By then the floor has the entry, and is read in its place.
-    for lag in [ms(0), ms(1_500)] {
+    // Any sooner, a hedge of the floor's last swap could land in the copy, and bring that up to date.
+    for lag in [ROUND_TRIP + ms(1), ms(1_500)] {
         tell(with_sponsors, async |client| {
             let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
             let copy = storage.copy();
