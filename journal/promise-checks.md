@@ -655,7 +655,7 @@ Three were reworded along with the product: W13 let a first schema be thrown awa
 | L12 | **Broken** by [staged faults](#partial-faults-at-ae91e24a) at `ae91e24a`. Since fixed: [pulse_hides_failing_log](bugs/pulse_hides_failing_log.md) |
 | L13 | **Open:** [narrow_link_ends_lease](bugs/narrow_link_ends_lease.md) |
 | L14 | **Open:** [missing_head](bugs/missing_head.md), [wrong_head](bugs/wrong_head.md), [older_objects_name_no_owner](bugs/older_objects_name_no_owner.md) |
-| L22 | **Open** for a [query across namespaces](../docs/known-issues.md#failures-and-restarts), which goes to all its owners at once, and for one to a spread namespace, which goes to all its holders |
+| L22 | **Open** for a [query across namespaces](../docs/known-issues.md#when-nodes-stop-or-fail), which goes to all its owners at once, and for one to a spread namespace, which goes to all its holders |
 | D1 | Held at `3a857c92`: 24,375. **Open:** [purges_take_longer](bugs/purges_take_longer.md), [small_owner_collects_nothing](bugs/small_owner_collects_nothing.md) |
 | D2 | Held at `3a857c92`: 9,656 |
 | D3 | Held at `3a857c92`: 17,161. **Open:** [small_promises_given_up](bugs/small_promises_given_up.md), [small_owner_collects_nothing](bugs/small_owner_collects_nothing.md) |
