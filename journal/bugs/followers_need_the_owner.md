@@ -1,9 +1,9 @@
 # Without their owner, followers read the bucket and cannot answer every query
 
-- **Status:** open
+- **Status:** limit
 - **Harm:** broken promise
-- **Test:** `with_sponsors_a_warm_query_reads_no_object_though_the_owner_is_slow`, `a_follower_answers_a_keyword_query_though_the_owner_died_amid_a_write_of_text`, `a_probe_takes_two_round_trips_though_an_owner_that_it_cannot_hear_goes_on_writing`, `with_sponsors_no_query_takes_half_a_second_through_a_takeover`, `without_sponsors_no_query_takes_half_a_second_through_a_takeover` in `testing/simulation/tests/scenarios/followers.rs`
-- **Left:** A warm query on a follower reads the bucket if the owner is slow. If the owner dies amid a write that could change a query's answer, as any write of text does to keyword scores, that query waits for the takeover. And while an owner that it cannot hear goes on writing, a follower may need several round trips to find the end of the log. All three cost only time. `with_sponsors_a_warm_query_reads_no_object_though_the_owner_is_slow`, `a_follower_answers_a_keyword_query_though_the_owner_died_amid_a_write_of_text` and `a_probe_takes_two_round_trips_though_an_owner_that_it_cannot_hear_goes_on_writing` are expected to fail. So are `with_sponsors_no_query_takes_half_a_second_through_a_takeover` and `without_sponsors_no_query_takes_half_a_second_through_a_takeover`.
+- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Left:** A warm query on a follower reads the bucket if the owner is slow. If the owner dies amid a write that could change a query's answer, as any write of text does to keyword scores, that query waits for the takeover. And while an owner that it cannot hear goes on writing, a follower may need several round trips to find the end of the log. All three cost only time.
 
 ## How it showed
 

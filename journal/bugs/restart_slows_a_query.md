@@ -1,9 +1,9 @@
 # With sponsors, a query now and then takes over 90 ms in a rolling restart
 
-- **Status:** open
+- **Status:** limit
 - **Harm:** broken promise
 - **Found by:** a scenario under `FRESHET_SPONSORS=3`
-- **Test:** `no_query_waits_for_the_bucket_while_sponsors_restart_in_quick_succession` in `testing/simulation/tests/scenarios/moves.rs`
+- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
 - **Left:** All of it.
 
 ## How it showed

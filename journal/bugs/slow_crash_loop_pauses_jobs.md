@@ -1,10 +1,10 @@
 # After indexers have kept dying every few minutes, a long job may wait for minutes
 
-- **Status:** open
+- **Status:** limit
 - **Harm:** lost service
 - **Workaround:** Wait.
-- **Test:** `a_long_job_is_tried_within_a_minute_once_indexers_stop_dying_every_few_minutes` in `crates/namespace/src/owner/index/losses/tests.rs`
-- **Left:** If indexers keep dying of something else after living for 45 s or more, and none lives to finish some job, that job can stay paused for up to about twice the longest of those lives once the deaths have ended. Nothing is lost. `a_long_job_is_tried_within_a_minute_once_indexers_stop_dying_every_few_minutes` is expected to fail.
+- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Left:** If indexers keep dying of something else after living for 45 s or more, and none lives to finish some job, that job can stay paused for up to about twice the longest of those lives once the deaths have ended. Nothing is lost.
 
 ## How it showed
 

@@ -1,9 +1,9 @@
 # Three small promises no longer hold to the letter, as the cost of worse bugs' fixes
 
-- **Status:** open
+- **Status:** limit
 - **Harm:** broken promise
-- **Test:** `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `a_deleted_namespace_leaves_no_floor`, `with_sponsors_a_warm_query_reads_nothing_long_after_an_outage` in `testing/simulation/tests/scenarios/given_up.rs`; `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` in `testing/simulation/tests/scenarios/damage/leftovers.rs`; `without_sponsors_an_evicted_owner_too_refuses_writes_at_the_backlog_limit_with_a_429` in `testing/simulation/tests/scenarios/traps.rs`
-- **Left:** An idle namespace costs a few reads a day, a deleted one leaves a small floor and another tiny object beside its empty head, and in an upgraded cluster a request to an unused name lists the bucket. The first query to each open namespace after a pause or an outage reads its head. `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `with_sponsors_a_warm_query_reads_nothing_long_after_an_outage`, `a_deleted_namespace_leaves_no_floor` and `a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded` are expected to fail. So is `without_sponsors_an_evicted_owner_too_refuses_writes_at_the_backlog_limit_with_a_429`.
+- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Left:** An idle namespace costs a few reads a day, a deleted one leaves a small floor and another tiny object beside its empty head, and in an upgraded cluster a request to an unused name lists the bucket. The first query to each open namespace after a pause or an outage reads its head.
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # A router that has just woken from a freeze can refuse a new write with a 503
 
-- **Status:** open
+- **Status:** limit
 - **Harm:** lost service
 - **Workaround:** Send it again, as the SDKs do.
 - **Found by:** a reader of the changed tests
-- **Test:** `a_router_that_has_just_woken_from_a_freeze_takes_a_new_write` in `testing/simulation/tests/scenarios/clocks.rs`
+- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
 - **Left:** All of it.
 
 ## How it showed

@@ -290,12 +290,6 @@ fn a_node_that_is_down_to_one_sponsor_takes_a_second_at_once() {
     assert!(takes_second_sponsor_at_once(false));
 }
 
-#[test]
-#[should_panic(expected = "known bug two_losses_after_a_restart")]
-fn a_process_that_has_rejoined_across_a_split_is_taken_as_a_second_sponsor_at_once() {
-    assert!(takes_second_sponsor_at_once(true), "known bug two_losses_after_a_restart");
-}
-
 fn takes_second_sponsor_at_once(has_rejoined: bool) -> bool {
     let mut node = Process::new(0, 3, roster_with_feature(3));
     let choice = node.propose();

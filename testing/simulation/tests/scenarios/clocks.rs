@@ -173,20 +173,6 @@ fn an_abandoned_write_is_dropped_by_a_router_that_was_cut_off_from_every_clock_t
     });
 }
 
-/// The new write loses its race with the pong in about one telling of eight.
-#[test]
-#[should_panic(expected = "known bug woken_router_refuses_new_write")]
-fn a_router_that_has_just_woken_from_a_freeze_takes_a_new_write() {
-    for freeze in 500..520 {
-        freeze_routers_that_are_cut_off(ms(freeze), async |client, router, _| {
-            let attempt =
-                client.try_once(router, NAME, upsert(client, [2], 0), CALM_PATIENCE).await;
-            assert_ne!(attempt, Attempt::Refused(503), "known bug woken_router_refuses_new_write");
-            assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
-        });
-    }
-}
-
 /// Each must drop the write that it held. What comes `afterwards` is told of one, and whether that knows of its freeze.
 fn freeze_routers_that_are_cut_off(
     freeze: Duration,

@@ -73,17 +73,6 @@ fn no_query_waits_for_the_bucket_while_every_node_restarts_in_turn() {
     );
 }
 
-/// Few restarts show it, so there are many.
-#[test]
-#[should_panic(expected = "known bug restart_slows_a_query")]
-fn no_query_waits_for_the_bucket_while_sponsors_restart_in_quick_succession() {
-    let adjust = |plan: &mut Plan| {
-        (plan.sponsors, plan.settings.steady_requests_per_second) = (3, 1.0);
-    };
-    let complaint = "known bug restart_slows_a_query";
-    tell(adjust, async |client| query_through_restarts(client, 60, ms(1_000), complaint).await);
-}
-
 #[test]
 fn requests_are_held_through_a_short_outage_and_refused_at_once_in_a_long_one() {
     tell(

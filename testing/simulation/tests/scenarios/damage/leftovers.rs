@@ -1,7 +1,6 @@
 //! What stays in the bucket after a crash or while a namespace is damaged, and what makes it go.
 
-use freshet_cluster::{PULSES_PREFIX, ROSTER_KEY, Roster};
-use freshet_format::envelope;
+use freshet_cluster::PULSES_PREFIX;
 
 use super::*;
 
@@ -58,22 +57,6 @@ fn a_damaged_namespace_never_says_that_it_is_purged_and_is_purged_after_either_r
             }
         });
     }
-}
-
-/// A namespace of an earlier build may have nothing but a head outside its own folder.
-#[test]
-#[should_panic(expected = "known bug small_promises_given_up")]
-fn a_request_to_an_unused_name_lists_nothing_in_a_cluster_that_was_upgraded() {
-    let mut objects = tell_afresh(async |rig| rig.objects());
-    let roster: Roster = envelope::decode(&objects[ROSTER_KEY]).unwrap();
-    objects.insert(ROSTER_KEY.into(), envelope::encode(&Roster { was_upgraded: true, ..roster }));
-    let told = tell_from(1, &objects, async |rig| {
-        rig.world.storage.take_requests();
-        assert_eq!(rig.rows("unused").await, Err(404));
-        let sent = rig.world.storage.take_requests();
-        sent.iter().any(|it| it.verb == Verb::List && it.key.contains("unused"))
-    });
-    assert!(!told.unwrap(), "known bug small_promises_given_up");
 }
 
 /// A store may refuse for good to delete one object, such as one under a legal hold.

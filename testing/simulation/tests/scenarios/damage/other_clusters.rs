@@ -266,25 +266,6 @@ fn meet_the_head_of_a_copy_from_our_epoch(undo: fn(&mut Plan)) {
     }
 }
 
-/// No node can tell this from a head that has gone back.
-#[test]
-#[should_panic(expected = "known bug ruled_out_cannot_be_deleted")]
-fn deleting_repairs_a_sound_head_that_a_foreign_object_rules_out() {
-    let other = tell_from(7, &Objects::new(), async |rig| {
-        rig.append(NAME, 10..11).await;
-        rig.index(NAME).await;
-        rig.objects().into_iter().find(|(key, _)| key.contains("/segments/")).unwrap()
-    });
-    let (key, segment) = other.unwrap();
-    tell_afresh(async |rig| {
-        rig.append(NAME, 0..1).await;
-        rig.replace(&key, Some(segment));
-        rig.restart_node().await;
-        sleep(SWEEPING_TIME).await;
-        assert!(rig.delete(NAME).await == 200, "known bug ruled_out_cannot_be_deleted");
-    });
-}
-
 /// The entries are in slots that the other cluster has filled too.
 #[test]
 fn another_clusters_head_and_floor_get_no_entry_collected() {

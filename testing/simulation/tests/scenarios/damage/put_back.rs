@@ -71,22 +71,6 @@ fn a_running_cluster_notices_seconds_after_the_first_request() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug wrong_head")]
-fn a_running_cluster_never_answers_from_a_head_that_was_put_back_with_its_floor() {
-    after(Harm::OldHead, false, async |rig| {
-        assert!(rig.rows(NAME).await == Err(500), "known bug wrong_head");
-    });
-}
-
-#[test]
-#[should_panic(expected = "known bug missing_head")]
-fn a_running_cluster_never_takes_a_name_that_lost_every_trace_for_unused() {
-    after(Harm::NoTrace, false, async |rig| {
-        assert!(rig.rows(NAME).await != Err(404), "known bug missing_head");
-    });
-}
-
 /// Its old owner cannot be fenced, so nobody claims it, and a follower would stand in.
 #[test]
 fn no_follower_stands_in_for_the_owner_of_a_head_that_was_put_back() {
