@@ -13,7 +13,7 @@ pub(crate) async fn send(
     way: Way,
 ) -> Outcome {
     attempt.holders[1] = way.via.or(attempt.holders[1]);
-    let message = Message::Request { request: request.clone(), attempt, onward: None };
+    let message = Message::Request { request: request.clone(), attempt };
     let error = match cluster.ask(way, message).await {
         Ok(outcome) => return outcome,
         Err(error) => error,

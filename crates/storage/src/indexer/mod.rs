@@ -17,7 +17,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Doubt};
-use freshet_cluster::Roster;
 use freshet_format::{Block, BlockKey, BlockRef, ObjectId, ReadError, Reader, envelope};
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name};
@@ -132,13 +131,13 @@ impl Indexer {
         Self { host, bucket, memory_bytes, classes: Arc::new(classes), read_ahead }
     }
 
-    /// Answers a `Service::Job` call from a member of `roster`.
-    pub async fn handle(&self, body: Bytes, roster: &Roster) -> Bytes {
+    /// Answers a `Service::Job` call.
+    pub async fn handle(&self, body: Bytes) -> Bytes {
         let result = match envelope::decode(&body) {
             Ok(job) => self.run_if_possible(job).await,
             Err(error) => Err(unavailable(error).into()),
         };
-        envelope::encode(&JobReply(result.map_err(|error| JobFailure::new(error, roster))))
+        envelope::encode(&JobReply(result.map_err(JobFailure::from)))
     }
 
     /// Rows that cannot fit were written while the cluster had no indexer this small. Trying to fold them
@@ -149,9 +148,6 @@ impl Indexer {
             let problem =
                 format!("the fold takes {needed_bytes} bytes, more than the indexer's --memory");
             return Err(unavailable(problem).into());
-        }
-        if job.work.must_await_upgrade() {
-            return Err(unavailable("this merge waits until the node has been upgraded too").into());
         }
         self.run(job).await
     }
@@ -275,11 +271,7 @@ impl Indexer {
         // which confuses the two fails at once, and not only after a copy. It is all random, since
         // it must differ from those of every other namespace.
         let contents = ObjectId(self.host.token());
-        let rotation = match (work.draws_rotation, work.draws_twice) {
-            (_, true) => Rotation::drawn_for(contents),
-            (true, false) => Rotation::drawn_once_for(contents),
-            (false, false) => Rotation::Mixing,
-        };
+        let rotation = Rotation::drawn_for(contents);
         let Work {
             schema,
             inputs,
@@ -413,7 +405,7 @@ async fn compute_on<I: Send + Sync + 'static, T: Send + 'static>(
 
 #[cfg(test)]
 mod tests {
-    use freshet_model::{Attribute, ScalarType, Schema, ValueType};
+    use freshet_model::{ScalarType, Schema};
     use freshet_scripted::{Fate, Scripted, ms};
 
     use super::*;
@@ -438,38 +430,6 @@ mod tests {
         let (source, output) = (Name::new("a").unwrap(), Epoch(1).object_id(0));
         let work = Work { is_urgent, timeout_factor, ..work };
         Job { target: source.clone(), source, output, work, watch_period: ms(400) }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn no_large_merge_takes_its_text_index_from_an_owner_of_an_older_build() {
-        let (store, bucket) = Scripted::new();
-        let indexer = Indexer::new(store.host.clone(), bucket, 1 << 30);
-        let is_refused = async |setting: &str, rows, knows_readings, is_urgent| {
-            let mut job = job(is_urgent, 1);
-            let deletes = vec![freshet_model::Id(freshet_model::Scalar::Uint(1))];
-            let changes = vec![Changes { upserts: Vec::new(), deletes }];
-            let built = freshet_search::fold(job.output, &job.work.schema, changes, true);
-            let info = SegmentInfo { rows, ..built.unwrap().unwrap().info };
-            let text = ValueType { element: ScalarType::String, array: false };
-            let text = Attribute {
-                full_text_search: Some(setting.into()),
-                ..Attribute::new("text", text)
-            };
-            job.work.schema = Arc::new(Schema::new(ScalarType::Uint, vec![], vec![text]));
-            job.work.inputs = Inputs::Segments(vec![(info, Default::default())]);
-            job.work.knows_readings = knows_readings;
-            // Any other fails for want of its input.
-            matches!(
-                indexer.run_if_possible(job).await,
-                Err(JobError::Failed(Error::Unavailable(_)))
-            )
-        };
-        let legal = r#"{"tokenizer": "legal"}"#;
-        assert!(is_refused(legal, 150_000, false, false).await);
-        assert!(!is_refused(legal, 150_000, true, false).await);
-        assert!(!is_refused(legal, 150_000, false, true).await);
-        assert!(!is_refused(legal, 1000, false, false).await);
-        assert!(!is_refused(r#"{"stemming": true}"#, 150_000, false, false).await);
     }
 
     #[tokio::test(start_paused = true)]
