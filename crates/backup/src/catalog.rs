@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_format::ObjectId;
 use freshet_format::envelope::Stored;
+use freshet_format::{Feature, ObjectId};
 use freshet_model::{Error, Name, refuse};
+use freshet_storage::features::FORMAT_8;
 use freshet_storage::head::Generation;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,12 @@ pub struct Catalog {
 impl Stored for Catalog {
     const MAGIC: [u8; 4] = *b"FRBC";
     const IS_REWRITTEN: bool = true;
+    const FEATURES: &[Feature] = &[FORMAT_8];
+
+    /// An older build would take a tenant's full name for damage, and might remove the catalog.
+    fn required_features(&self) -> Vec<Feature> {
+        Vec::from_iter(self.namespaces.keys().any(|it| it.tenant().is_some()).then_some(FORMAT_8))
+    }
 }
 
 /// What a catalog says of one namespace.
