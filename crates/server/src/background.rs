@@ -59,7 +59,7 @@ impl BackgroundCopies {
         record: LateRecord,
     ) -> Result<Reply, Reply> {
         if let Some(deferred) = deferred {
-            self.deferrals.take_up(&mut request, deferred).await?;
+            self.deferrals.take_up(&mut request, deferred).await;
         }
         let mut copy = self.parse(&request)?;
         request.resolve_source(&mut copy);
@@ -177,9 +177,7 @@ impl BackgroundCopies {
     async fn attempt(&self, request: &mut Request, token: &Token) -> Reply {
         let host = &self.router.owner.host;
         let arrival = Arrival { connected: host.now(), received: host.now() };
-        if let Err(refusal) = Box::pin(self.deferrals.take_up(request, token)).await {
-            return refusal;
-        }
+        Box::pin(self.deferrals.take_up(request, token)).await;
         request.id = host.random();
         Box::pin(self.router.route(&request.of_copy(token.key), arrival)).await
     }
