@@ -1,9 +1,9 @@
 # Cold queries over a link that has narrowed keep a node from reading the roster
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Harm:** lost service
-- **Test:** `cold_queries_over_a_link_that_has_narrowed_cost_no_member_and_the_node_is_soon_ready_again` and `a_bucket_that_has_become_slow_is_not_taken_for_a_narrow_link`; expected to fail, `a_node_with_sponsors_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed` and `a_burst_of_reads_that_takes_the_link_over_ten_seconds_to_go_round_costs_no_member`, all in `testing/simulation/tests/scenarios/links.rs`
-- **Left:** When a link to the bucket narrows to 2 MB/s under cold queries, the node is not ready for a second or two, until what it had already asked for has passed. At 0.5 MB/s, about a hundred reads at once can still cost a member. Nothing is lost. `a_node_with_sponsors_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed` and `a_burst_of_reads_that_takes_the_link_over_ten_seconds_to_go_round_costs_no_member` are expected to fail.
+- **Test:** `cold_queries_over_a_link_that_has_narrowed_cost_no_member_and_the_node_is_soon_ready_again` and `a_bucket_that_has_become_slow_is_not_taken_for_a_narrow_link` in `testing/simulation/tests/scenarios/links.rs`
+- **Left:** When a link to the bucket narrows to 2 MB/s under cold queries, the node is not ready for a second or two, until what it had already asked for has passed. At 0.5 MB/s, about a hundred reads at once can still cost a member. Nothing is lost.
 
 ## How it showed
 

@@ -41,3 +41,5 @@ Four also checked something that holds. Those keep that part, under a new name.
 | [two_losses_after_a_restart](../bugs/two_losses_after_a_restart.md) | `a_process_that_has_rejoined_across_a_split_is_taken_as_a_second_sponsor_at_once` |
 | [woken_router_refuses_new_write](../bugs/woken_router_refuses_new_write.md) | `a_router_that_has_just_woken_from_a_freeze_takes_a_new_write` |
 | [wrong_head](../bugs/wrong_head.md) | `a_running_cluster_never_answers_from_a_head_that_was_put_back_with_its_floor` |
+| [narrow_link_ends_lease](../bugs/narrow_link_ends_lease.md) | `a_burst_of_reads_that_takes_the_link_over_ten_seconds_to_go_round_costs_no_member`, `a_node_with_sponsors_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed` |
+| [upload_outlasts_receipts](../bugs/upload_outlasts_receipts.md) | `a_resend_is_recognised_two_days_later` |

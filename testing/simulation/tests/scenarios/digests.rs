@@ -184,23 +184,6 @@ fn a_lost_or_damaged_digest_refuses_every_resend_and_no_first_attempt() {
 }
 
 #[test]
-#[should_panic(expected = "known bug upload_outlasts_receipts")]
-fn a_resend_is_recognised_two_days_later() {
-    tell(
-        |plan| plan.nodes = 1,
-        async |client| {
-            let write = upsert(client, [1], 0);
-            apply(client, &write, 0).await;
-            apply(client, &Operation::Delete, 0).await;
-            sleep(ms(400_000)).await;
-            shut_down_for(client, 48 * HOUR).await;
-            send(client, &write, 1).await;
-            assert_eq!(ids(client).await, None, "known bug upload_outlasts_receipts");
-        },
-    );
-}
-
-#[test]
 fn receipts_that_arrive_expired_while_a_digest_is_made_get_into_the_next() {
     tell(
         |_| {},

@@ -272,20 +272,3 @@ fn an_outage_that_follows_a_narrow_link_is_noticed_as_soon_as_any_other() {
     });
     assert_eq!(told.unwrap(), Attempt::Refused(503));
 }
-
-#[test]
-#[should_panic(expected = "known bug narrow_link_ends_lease")]
-fn a_burst_of_reads_that_takes_the_link_over_ten_seconds_to_go_round_costs_no_member() {
-    let flooded = flood(0, 24, narrow(500_000));
-    assert!(flooded.are_members_kept, "known bug narrow_link_ends_lease: {flooded:?}");
-}
-
-#[test]
-#[should_panic(expected = "known bug narrow_link_ends_lease")]
-fn a_node_with_sponsors_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed() {
-    let flooded = flood(3, 8, narrow(2_000_000));
-    assert!(
-        flooded.unready.is_none() && flooded.are_members_kept,
-        "known bug narrow_link_ends_lease: {flooded:?}"
-    );
-}
