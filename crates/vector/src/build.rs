@@ -28,14 +28,13 @@ const SLIVER_DIVISOR: usize = 50;
 const MIN_SIEVE_ROWS: u32 = 4097;
 const MIN_SIEVE_DIMENSIONS: usize = 33;
 
-/// The rows to aim for in each cluster. A query pays for every centroid that it ranks and for the
-/// rows of the clusters that it visits, and these balance near a multiple of the square root. Once
-/// groups spare it most centroids, smaller clusters pay. They pay sooner for long vectors, whose rows
-/// cost more beside the fixed cost of a cluster (journal/cluster-size.md).
+/// The rows to aim for in each cluster. Every search pays for every centroid, and a smaller cluster only
+/// makes its rows' codes a little better. That matters most for codes of one bit, which send the most rows
+/// on to be read in full (journal/cheaper-search.md).
 fn cluster_rows(rows: usize, width: Width) -> usize {
-    let while_all_are_ranked = (rows.isqrt() / 2).clamp(64, 256);
-    let for_short_vectors = while_all_are_ranked.max(rows.isqrt() / 4).min(1024);
-    if width == Width::One { (for_short_vectors / 2).max(64) } else { for_short_vectors }
+    const MOST_CLUSTERS: usize = 1024;
+    let root = rows.isqrt() / if width == Width::One { 4 } else { 2 };
+    root.max(rows / MOST_CLUSTERS).clamp(64, 2048)
 }
 
 /// Scanning is bound by memory, so codes are as short as will keep the shortlist to a few times the

@@ -44,9 +44,9 @@ impl Leeway {
         [2.0, 2.5, 2.5, 6.0, 6.0][self as usize]
     }
 
-    /// For the estimates before a [refinement](crate::refinement) and after. Together they miss no more
-    /// rows than the one test of another code.
+    /// For the estimates before a [refinement](crate::refinement) and after. Together they miss about as
+    /// many rows as the one test of another code.
     pub fn of_refined_code(self) -> [f32; 2] {
-        [[2.1, 2.4], [2.6, 2.9], [2.6, 2.9], [6.0; 2], [6.0; 2]][self as usize]
+        [[2.1, 2.4], [2.5, 2.8], [2.6, 2.9], [6.0; 2], [6.0; 2]][self as usize]
     }
 }

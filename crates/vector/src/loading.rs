@@ -14,7 +14,7 @@ pub const BATCH_ROWS: usize = 16;
 
 /// Vectors are asked for this far ahead of the one that is measured. Asked for all at once, long ones
 /// come three times slower.
-const BYTES_AHEAD: usize = 2 << 10;
+const BYTES_AHEAD: usize = 6000;
 
 /// The records of vectors of some rows.
 pub struct Loaded<'a, 'r> {

@@ -23,10 +23,14 @@ use crate::tiles::{SCORED, STRIP_WORDS};
 const CLUSTERS_PER_NEAREST: usize = 24;
 const MIN_NEAREST_CLUSTERS: usize = 4;
 const MAX_NEAREST_CLUSTERS: usize = 16;
-/// Up to this many matches in a segment, or so many for each of its clusters, cost less to score from
+/// Fewer do if they have about this many matches.
+const ENOUGH_NEAREST_MATCHES: usize = 4096;
+/// Up to this many matches in a segment, or one in so many of its rows, cost less to score from
 /// a list than cluster by cluster.
-const MAX_LISTED_MATCHES: usize = 2048;
-const MAX_LISTED_PER_CLUSTER: usize = 3;
+const FEW_LISTED_MATCHES: usize = 2048;
+const LISTED_ONE_IN: usize = 32;
+/// This bounds a list's memory.
+const MAX_LISTED_MATCHES: usize = 1 << 15;
 /// A list may be this many times as long as that, since the number of matches is an estimate.
 const LIST_LEEWAY: usize = 4;
 
@@ -76,8 +80,6 @@ pub struct Plan {
     steps: Vec<Step>,
     numbers: Vec<u32>,
     distances: Vec<f32>,
-    /// How many matches may pass through a sieve.
-    pub siftable: usize,
     start: Start,
     /// The items of the target that is being added, and their distances.
     listed: Vec<u32>,
@@ -91,7 +93,6 @@ impl Plan {
         self.steps.clear();
         self.numbers.clear();
         self.distances.clear();
-        self.siftable = 0;
         let mut round = Round::default();
         for (number, target) in targets.iter().enumerate() {
             round.attempt(self.add(number, target))?;
@@ -123,8 +124,8 @@ impl Plan {
     }
 
     fn add(&mut self, number: usize, target: &Target<'_>) -> Result<(), ReadError> {
-        let clusters = target.index.directory.clusters() as usize;
-        let most = MAX_LISTED_MATCHES.max(MAX_LISTED_PER_CLUSTER * clusters);
+        let most = (target.index.directory.rows() as usize / LISTED_ONE_IN)
+            .clamp(FEW_LISTED_MATCHES, MAX_LISTED_MATCHES);
         self.listed.clear();
         self.measured.clear();
         if target.matches <= most {
@@ -161,7 +162,6 @@ impl Plan {
                 })
                 .map(|it| it.0),
         );
-        self.siftable += if is_sifted { target.matches } else { 0 };
         self.push(Kind::Strips, number, *nearness.as_ref().unwrap_or(&0.0), clusters);
         nearness.map(drop)
     }
@@ -180,7 +180,9 @@ impl Plan {
         let distances = &mut self.distances[clusters];
         self.listed.iter().zip(&self.measured).for_each(|(&at, &it)| distances[at as usize] = it);
         let mut nearest = Recycled::default();
+        let enough = ENOUGH_NEAREST_MATCHES * distances.len() / target.matches;
         let most = (distances.len() / CLUSTERS_PER_NEAREST)
+            .min(enough)
             .clamp(MIN_NEAREST_CLUSTERS, MAX_NEAREST_CLUSTERS);
         least(distances, most, &mut nearest);
         // Without groups, the home is the nearest cluster of all.

@@ -20,8 +20,8 @@ use crate::shortlist::{Cutoff, Entry};
 use crate::target::Target;
 use crate::top_k::TopK;
 
-/// Measuring a row early costs about as much as it saves on this many rows that pass through a sieve.
-const SIFTED_ROWS_PER_EARLY_ROW: usize = 500;
+/// The best rows are measured early if there are so many matches for each row of the answer.
+const MATCHES_PER_EARLY_ROW: usize = 100;
 
 /// A search of up to this many candidates, in segments of up to this many rows, can afford to be exact.
 const FEW_CANDIDATES: usize = 1024;
@@ -37,7 +37,7 @@ const MAX_KEPT_BYTES: u64 = 16 << 20;
 const DISK_WINDOW_BYTES: u64 = 3 << 19;
 
 /// A thread keeps a search's buffers for the next, unless one has grown beyond so many items.
-const MAX_KEPT_ITEMS: usize = 1 << 15;
+const MAX_KEPT_ITEMS: usize = 1 << 16;
 
 thread_local! {
     static SPARE: Cell<Option<Box<Progress>>> = const { Cell::new(None) };
@@ -170,7 +170,7 @@ impl Progress {
             scorer.tally.listed.reset();
             self.is_planned = scorer.round.attempt(self.plan.make(targets))?.is_some();
             scorer.tally.measures_early = may_measure
-                && self.plan.siftable / SIFTED_ROWS_PER_EARLY_ROW >= count
+                && estimated_matches(targets) / MATCHES_PER_EARLY_ROW >= count
                 && targets.iter().all(|target| target.index.has_rows_at_hand(reader));
         }
         let mut cursor = self.next;
@@ -205,6 +205,10 @@ impl Progress {
 /// What a search of these `targets` allows their codes.
 pub fn leeway_for(targets: &[Target<'_>], best: &TopK) -> Leeway {
     let is_small = targets.iter().all(|it| it.index.directory.rows() <= SMALL_SEGMENT_ROWS)
-        && targets.iter().map(|it| it.matches).sum::<usize>() <= FEW_CANDIDATES;
+        && estimated_matches(targets) <= FEW_CANDIDATES;
     if is_small { best.leeway.max(Leeway::Ample) } else { best.leeway }
+}
+
+fn estimated_matches(targets: &[Target<'_>]) -> usize {
+    targets.iter().map(|target| target.matches).sum()
 }

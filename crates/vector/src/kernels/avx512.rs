@@ -16,12 +16,9 @@ pub unsafe fn score<const FIELDS: usize>(
 ) {
     // SAFETY: the caller vouches for the sizes.
     unsafe {
-        // A constant size unrolls the loops and keeps the weights in registers. Codes of 128
-        // dimensions, and of one bit for each of 768, are short enough for that to matter.
+        // A constant size unrolls the loops and keeps the weights in registers. Longer codes have
+        // more weights than there are registers, and unrolled they spill their sums.
         match batch.shape.code_bytes() {
-            bytes if FIELDS == 8 && bytes == 96 => {
-                score_sized::<FIELDS>(batch, 96, weights, scores)
-            }
             bytes if bytes == 128 / FIELDS => {
                 score_sized::<FIELDS>(batch, 128 / FIELDS, weights, scores)
             }
@@ -287,6 +284,65 @@ pub fn list_bits(words: &[u64], first: u32, rows: &mut [u32]) {
             set = _mm512_alignr_epi32::<4>(set, set);
         }
         (firsts, length) = (_mm512_add_epi32(firsts, _mm512_set1_epi32(64)), end);
+    }
+}
+
+/// The same where most bytes are zero. It first packs the others together.
+#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vbmi2,popcnt")]
+pub fn list_sparse_bits(words: &[u64], first: u32, rows: &mut [u32]) {
+    /// So many words are packed at a time.
+    const PART_WORDS: usize = 128;
+    const ROOM: usize = 8 * PART_WORDS + LINE_BYTES;
+    let places: __m512i = zerocopy::transmute!(std::array::from_fn::<u8, 64, _>(|it| it as u8));
+    let (mut bytes, mut starts, mut length) = ([0u8; ROOM], [0u16; ROOM], 0);
+    for (part, first) in words.chunks(PART_WORDS).zip((first..).step_by(64 * PART_WORDS)) {
+        let mut packed = 0;
+        for (number, line) in part.chunks(8).enumerate() {
+            // SAFETY: the mask keeps the load within `line`.
+            let line = unsafe {
+                _mm512_maskz_loadu_epi64(first_lanes(line.len()) as u8, line.as_ptr().cast())
+            };
+            let set = _mm512_test_epi8_mask(line, line);
+            let kept: [u8; 64] = zerocopy::transmute!(_mm512_mask_compress_epi8(line, set, line));
+            bytes[packed..][..64].copy_from_slice(&kept);
+            let halves: [__m256i; 2] =
+                zerocopy::transmute!(_mm512_mask_compress_epi8(places, set, places));
+            let start = _mm512_set1_epi16((number * LINE_BYTES) as i16);
+            for (half, at) in halves.into_iter().zip([packed, packed + 32]) {
+                let wide: [u16; 32] =
+                    zerocopy::transmute!(_mm512_add_epi16(_mm512_cvtepu8_epi16(half), start));
+                starts[at..][..32].copy_from_slice(&wide);
+            }
+            packed += set.count_ones() as usize;
+        }
+        bytes[packed..][..8].fill(0);
+        let eights = bytes.as_chunks::<8>().0.iter().zip(starts.as_chunks::<8>().0);
+        for (&eight, &starts) in eights.take(packed.div_ceil(8)) {
+            let word = u64::from_le_bytes(eight);
+            let starts =
+                _mm256_slli_epi32::<3>(_mm256_cvtepu16_epi32(zerocopy::transmute!(starts)));
+            let starts =
+                _mm512_zextsi256_si512(_mm256_add_epi32(starts, _mm256_set1_epi32(first as i32)));
+            let (mut set, end) = (
+                _mm512_mask_compress_epi8(places, word, places),
+                length + word.count_ones() as usize,
+            );
+            loop {
+                let bits = _mm512_cvtepu8_epi32(_mm512_castsi512_si128(set));
+                let start = _mm512_permutexvar_epi32(_mm512_srli_epi32::<3>(bits), starts);
+                let sixteen: [u32; 16] = zerocopy::transmute!(_mm512_add_epi32(
+                    start,
+                    _mm512_and_si512(bits, _mm512_set1_epi32(7))
+                ));
+                rows[length..][..16].copy_from_slice(&sixteen);
+                length += 16;
+                if length >= end {
+                    break;
+                }
+                set = _mm512_alignr_epi32::<4>(set, set);
+            }
+            length = end;
+        }
     }
 }
 

@@ -27,7 +27,9 @@ fn list(simd: Simd, words: &[u64], count: usize, first: u32, rows: &mut Vec<u32>
         // SAFETY: the processor has AVX-512 with VBMI2, and with it POPCNT.
         #[cfg(target_arch = "x86_64")]
         Simd::Avx512 if std::is_x86_feature_detected!("avx512vbmi2") => unsafe {
-            avx512::list_bits(words, first, &mut rows[start..]);
+            let is_sparse = count < 5 * words.len();
+            let list = if is_sparse { avx512::list_sparse_bits } else { avx512::list_bits };
+            list(words, first, &mut rows[start..]);
         },
         // SAFETY: the processor has AVX2, and with it POPCNT and BMI1.
         #[cfg(target_arch = "x86_64")]

@@ -17,11 +17,11 @@ pub unsafe fn score<const FIELDS: usize>(
 ) {
     // SAFETY: the caller vouches for the sizes.
     unsafe {
-        // The usual codes of 128 and of 768 dimensions get loops of their own.
+        // The usual codes of 128, 384 and 768 dimensions get loops of their own.
         match (FIELDS, batch.shape.code_bytes()) {
             (4, 32) => score_sized::<FIELDS, 32>(batch, weights, scores),
             (2, 64) => score_sized::<FIELDS, 64>(batch, weights, scores),
-            (8, 96) => score_sized::<FIELDS, 96>(batch, weights, scores),
+            (4 | 8, 96) => score_sized::<FIELDS, 96>(batch, weights, scores),
             _ => score_sized::<FIELDS, 0>(batch, weights, scores),
         }
     }

@@ -1,4 +1,4 @@
-//! Lines as two AVX2 registers. AVX-512 runs the same code, with more registers and with ternary logic.
+//! Lines as two AVX2 registers.
 
 use std::arch::x86_64::*;
 
@@ -11,14 +11,9 @@ pub fn run<W: OnLines>(work: W) -> W::Output {
     work.run::<Halves>()
 }
 
-#[target_feature(enable = "avx512f,avx512bw,avx512vl,popcnt,bmi1")]
-pub fn run_with_avx512<W: OnLines>(work: W) -> W::Output {
-    work.run::<Halves>()
-}
-
-/// Only the functions above name it, so it is used only where there is AVX2.
+/// Only the function above and that for AVX-512 name it, so it is used only where there is AVX2.
 #[derive(Clone, Copy)]
-struct Halves([__m256i; 2]);
+pub(super) struct Halves([__m256i; 2]);
 
 impl Line for Halves {
     #[inline(always)]

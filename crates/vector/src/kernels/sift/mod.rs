@@ -7,6 +7,8 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod line;
 mod plain;
 mod planes;
@@ -23,7 +25,7 @@ pub fn dispatch<W: OnLines>(work: W) -> W::Output {
         Simd::Avx2 => unsafe { avx2::run(work) },
         // SAFETY: the processor has AVX-512.
         #[cfg(target_arch = "x86_64")]
-        Simd::Avx512 => unsafe { avx2::run_with_avx512(work) },
+        Simd::Avx512 => unsafe { avx512::run(work) },
         _ => work.run::<Bits>(),
     }
 }
