@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster, Rpc, Service, Wire};
+use freshet_cluster::{Incarnation, Rpc, Service, Wire};
 use freshet_model::{CopyRequest, Error, Metadata, Name};
 use freshet_namespace::{Failure, PartCall, Probes, QueryText};
 use freshet_storage::receipts::RequestHash;
 use serde::{Deserialize, Serialize};
 
+use crate::deferral::{BodyId, Holders, Offer};
 use crate::endpoint::Operation;
 use crate::keys::{Access, Grant, KeyId, Tenant};
 use crate::reply::Reply;
@@ -41,10 +42,11 @@ pub(crate) struct Request {
     /// Set if it only starts a copy in the background, to the key of that copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) starts: Option<Box<RequestHash>>,
+    /// For a fetch, that of the attempt which was deferred.
     pub(crate) retry_count: Option<u8>,
-    /// Whether its client's transport may send it twice, with the same count.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) may_be_copied: bool,
+    /// Set for the fetch of a deferred change whose body does not travel with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) held: Option<Box<Holders>>,
     /// Set for a change whose router can probe its client's connection.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) probes: Option<Probes>,
@@ -76,7 +78,7 @@ impl Request {
             is_token_old: false,
             starts: None,
             retry_count: None,
-            may_be_copied: false,
+            held: None,
             probes: None,
             step: None,
             lists_ids: false,
@@ -160,29 +162,23 @@ pub(crate) struct Attempt {
 #[allow(clippy::large_enum_variant, reason = "nearly all are requests, which a box would slow")]
 pub(crate) enum Message {
     /// Answered with an [`Outcome`].
-    Request {
-        request: Request,
-        attempt: Attempt,
-        /// How a router without `format-5` asks for a detour, while a cluster is being upgraded.
-        #[serde(default, skip_serializing)]
-        onward: Option<Incarnation>,
-    },
+    Request { request: Request, attempt: Attempt },
     /// Answered with nothing.
     Probe,
     /// Answered with the node's report for the cluster's status.
     Report,
-    /// Answered with what the witness has [`Recalled`].
-    Note(Note),
-    /// The sender has lived to see the end of these, its own incarnations. Answered with nothing.
-    Outlived(Vec<Incarnation>),
     /// Answered with the [`Steps`] of the query that has this id.
     Steps { request: u64 },
     /// Answered with the body of the deferred change that has this id, or with nothing if it is gone.
     HeldBody(Tenant, u64),
     /// This run of a query across namespaces needs its snapshots no more. Answered with nothing.
     Release(Tenant, u64),
-    /// The deferred change that has this id has got its answer. Answered with nothing.
+    /// The deferred change that has this id has got its answer. Answered with nothing. Only older builds send it.
     Answered(Tenant, u64),
+    /// Answered with an [`Outcome`]. It needs `format-8`.
+    Offer(Offer),
+    /// As `Answered`, for several. It needs `format-8`.
+    AllAnswered(Vec<BodyId>),
 }
 
 /// How far a query has come.
@@ -193,67 +189,6 @@ pub(crate) struct Steps {
 }
 
 impl Wire for Steps {}
-
-/// Tells a witness what has become of a resend at one node.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Note {
-    pub(crate) fingerprint: u64,
-    pub(crate) node: Incarnation,
-    pub(crate) stage: Stage,
-    #[serde(default)]
-    pub(crate) retry_count: u8,
-    /// How long ago that was, if this repeats a message. It says nothing of attempts since then.
-    #[serde(default, skip_serializing_if = "Duration::is_zero")]
-    pub(crate) age: Duration,
-    /// The receiver is no witness at present, so it would not be told of the next attempt.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) is_for_bystander: bool,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Stage {
-    /// It is going there.
-    Sent,
-    /// That node seems dead already, so the router only asks what the witness recalls.
-    NotSent,
-    /// It has come back, or was withdrawn.
-    Back,
-    /// It has been served, so whatever became of the nodes that had it before was not its doing.
-    Served,
-    /// The node has died, and the client has been told not to send it again.
-    GivenUp,
-}
-
-/// What a witness knows that bears on one request.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Recalled {
-    /// The nodes that a resend of it went to, and has not come back from, with how long ago it went.
-    pub(crate) holders: Vec<(Incarnation, Duration)>,
-    /// If there are any holders, the last nodes that were lost, with how long ago that was.
-    pub(crate) lost: Vec<(Member, Duration)>,
-    /// If there are any holders, the incarnations that are known not to have died.
-    #[serde(default)]
-    pub(crate) survivors: Vec<Incarnation>,
-    /// The nodes that had it before it was served, and not since. Another witness may have missed that.
-    #[serde(default)]
-    pub(crate) acquitted: Vec<Incarnation>,
-    /// The retry count with which it was first given up, if it has been.
-    #[serde(default)]
-    pub(crate) given_up_at: Option<u8>,
-}
-
-impl Recalled {
-    /// Adds what another witness recalls.
-    pub(crate) fn merge(&mut self, other: Self) {
-        self.holders.extend(other.holders);
-        self.lost.extend(other.lost);
-        self.survivors.extend(other.survivors);
-        self.acquitted.extend(other.acquitted);
-        self.given_up_at = self.given_up_at.max(other.given_up_at);
-    }
-}
-
-impl Wire for Recalled {}
 
 /// How an attempt ended.
 #[derive(Debug, Serialize, Deserialize)]
@@ -270,18 +205,6 @@ pub(crate) enum Outcome {
     NotAReplica,
     /// The query's segments were collected while it ran, so it deserves the time to begin again.
     SnapshotLost,
-}
-
-impl Outcome {
-    /// The nearest outcome that every member of `roster` can read.
-    pub(crate) fn readable_by(self, roster: &Roster) -> Self {
-        match self {
-            Self::SnapshotLost if !roster.all_have(FORMAT_5) => {
-                Self::Unavailable(Error::SnapshotLost.to_string())
-            }
-            outcome => outcome,
-        }
-    }
 }
 
 impl From<Error> for Outcome {
@@ -313,6 +236,7 @@ impl Wire for Message {
     fn body(&mut self) -> Option<&mut Bytes> {
         match self {
             Self::Request { request, .. } => Some(&mut request.body),
+            Self::Offer(offer) => Some(&mut offer.body),
             _ => None,
         }
     }

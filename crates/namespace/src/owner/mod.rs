@@ -33,6 +33,7 @@ use std::sync::Arc;
 
 use freshet_cluster::Incarnation;
 use freshet_format::ObjectId;
+use freshet_governor::Tenant;
 use freshet_host::Instant;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
@@ -207,9 +208,6 @@ impl Owner {
         update: MetadataUpdate,
         status: PinningStatus,
     ) -> Result<Metadata, Failure> {
-        if update.retention.is_some() {
-            retention::check_undo_is_on(&self.tenure.context, "`retention_seconds`")?;
-        }
         let describe_after = |MetadataUpdate { pinned_replicas, read_only, retention }| async move {
             let mut metadata = self.metadata_for_update(call).await?;
             let replicas = pinned_replicas.map_or(self.tenure.pinned_replicas(), usize::from);
@@ -308,13 +306,7 @@ impl Owner {
         identity: Identity,
         first: Option<FirstBinding>,
     ) -> Result<WriteOutcome, Failure> {
-        let outcome = self.writer.write(call, request, identity, first).await;
-        if matches!(outcome, Err(Failure::Error(Error::Overloaded { .. })))
-            && digests::would_stop_resend(&self.tenure, identity, call.deadline).await
-        {
-            return Err(Error::Overtaken.into());
-        }
-        outcome
+        self.writer.write(call, request, identity, first).await
     }
 
     /// Refuses a change for a reason that may not last, and stops its other attempts. If one of those
@@ -326,6 +318,23 @@ impl Owner {
         refusal: Error,
     ) -> Result<WriteOutcome, Failure> {
         self.writer.answer_unchanged(call, identity, Err(refusal)).await
+    }
+
+    /// The answer that this attempt's key has had. If it has had none, the outcome is unknown, and nothing is saved.
+    pub async fn recall_answer(
+        &self,
+        call: &Call,
+        identity: Identity,
+    ) -> Result<WriteOutcome, Error> {
+        self.writer.recall_answer(call, identity).await
+    }
+
+    /// Refuses a write of about this size, if the backlog has no room for it at present. It reserves nothing.
+    pub fn check_backlog(&self, tenant: Tenant, bytes: u64) -> Result<(), Error> {
+        let mut backlog = self.tenure().backlog.lock();
+        backlog.set_tenant(tenant);
+        // The size is a guess, which must not refuse a write for good.
+        backlog.check(bytes.min(backlog.batch_limit_bytes() / 2), self.tenure().context.host.now())
     }
 
     /// Saves the receipt of an attempt that fails because a customer's key is refused.
@@ -409,11 +418,10 @@ impl Owner {
 
     /// The same, though it be refused.
     pub async fn any_copy_id(&self, request: &CopyRequest, identity: Identity) -> CopyId {
-        let Tenure { context, name, head, .. } = &*self.tenure;
-        let generation = renewals::copy_generation(context, &head.lock().await.head);
+        let Tenure { name, head, .. } = &*self.tenure;
+        let generation = head.lock().await.head.last_copy.unwrap_or_default();
         let key = identity.stored_key();
-        let goes_by_request = key.is_none() && renewals::counts_copies(context);
-        let request = goes_by_request.then(|| CopyId::checksum(request));
+        let request = key.is_none().then(|| CopyId::checksum(request));
         CopyId { destination: name.clone(), generation, key, request }
     }
 
@@ -532,10 +540,9 @@ impl Owner {
         let Ok(saved) = self.tenure.head.try_lock() else { return false };
         let now = self.tenure.context.host.wall_time();
         let can_wait = |due: Option<i64>| due.is_none_or(|due| due > now);
-        let (limit_bytes, is_upgraded) =
-            (index::merge_limit_bytes(&self.tenure), index::is_upgraded(&self.tenure));
+        let limit_bytes = index::merge_limit_bytes(&self.tenure);
         let look = |state: &State| {
-            let is_merged = |snapshot| index::is_merged(snapshot, limit_bytes, is_upgraded);
+            let is_merged = |snapshot| index::is_merged(snapshot, limit_bytes);
             state.tail.is_empty() && state.documents.snapshot().is_none_or(is_merged)
         };
         self.tenure.purge_due(&saved.head).is_ok_and(can_wait)

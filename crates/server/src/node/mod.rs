@@ -24,7 +24,7 @@ use crate::admission::Admission;
 use crate::authorized::Authorized;
 use crate::background::BackgroundCopies;
 use crate::changes::Changes;
-use crate::deferral::Deferrals;
+use crate::deferral::{Deferrals, HeldBodies};
 use crate::endpoint::{Endpoint, Operation};
 use crate::handler::running::Running;
 use crate::handler::{Owner, compress};
@@ -99,9 +99,9 @@ impl Node {
             host.clone(),
             namespaces.context().bucket.clone(),
             cluster.clone(),
-            namespaces.memory().clone(),
         ));
         let router = Arc::new(Router::new(Owner {
+            held: HeldBodies::new(host.clone(), namespaces.memory().clone()),
             host,
             cluster,
             namespaces,
@@ -109,6 +109,7 @@ impl Node {
             limits,
             running: Running::default(),
             parts: Default::default(),
+            releases: Default::default(),
             new_pins: Default::default(),
         }));
         Ok(Self(Arc::new(Shared {
@@ -163,9 +164,9 @@ impl Node {
             Ok(authorized) => authorized,
             Err(refusal) => return refuse(refusal),
         };
-        match self.changes().count_request(&authorized, &head, Some(body.len() as u64)).await {
+        match self.changes().count_request(&authorized, &head).await {
             Ok(()) => self.serve(authorized, &head, body, (connected, sender)).await,
-            Err(error) => refuse(self.changes().turn_away(&authorized, &head, body, error.into())),
+            Err(error) => refuse(error.into()),
         }
     }
 
@@ -206,7 +207,7 @@ impl Node {
         let (host, deferrals) = (&self.owner().host, &self.0.deferrals);
         let deadline = host.now() + LINGER;
         while !deferrals.has_other_node()
-            && deferrals.held.is_any_awaited()
+            && self.owner().held.is_any_awaited()
             && host.now() < deadline
         {
             host.sleep(LAST_REQUESTS_POLL).await;
@@ -220,13 +221,12 @@ impl Node {
     pub(crate) async fn leave(&self) {
         let host = &self.owner().host;
         let deadline = host.now() + LAST_REQUESTS_TIMEOUT;
-        let is_awaited =
-            || self.0.deferrals.has_other_node() && self.0.deferrals.held.is_any_awaited();
+        let is_awaited = || self.0.deferrals.has_other_node() && self.owner().held.is_any_awaited();
         let is_needed = || self.0.in_flight.load(Relaxed) > 0 || is_awaited();
         while is_needed() && host.now() < deadline {
             host.sleep(LAST_REQUESTS_POLL).await;
         }
-        futures::join!(self.0.records.flush(), self.0.router.suspects.survivors().announce_exit());
+        self.0.records.flush().await;
         self.cluster().leave().await;
     }
 
@@ -261,9 +261,6 @@ impl Node {
             Endpoint::Namespace(name, operation) => {
                 let arrival = Arrival { connected, received };
                 match authorized.describe(id, (name, *operation), head, body) {
-                    Ok(request) if let Err(error) = self.check_for_older_owner(&request) => {
-                        error.into()
-                    }
                     Ok(request) if *operation == Operation::StartCopy => {
                         let end = LateRecord::new(&self.0.records, &record);
                         let answer = async {
@@ -435,7 +432,7 @@ mod tests {
     fn the_futures_that_every_query_passes_through_are_small() {
         let sizes = [
             size_of_result(|| Node::serve(any(), any(), any(), any(), any())),
-            size_of_result(|| Node::answer_router(any(), any(), any())),
+            size_of_result(|| Node::answer_router(any(), any())),
             size_of_result(|| Owner::attempt(any(), any(), any(), any())),
         ];
         assert!(sizes.iter().all(|size| *size <= MAX_FUTURE_BYTES), "{sizes:?}");

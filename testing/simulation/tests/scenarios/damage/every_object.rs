@@ -4,6 +4,8 @@
 //! object and no other namespace, and both of the guide's repairs must work. A log slot is harmed under
 //! both of its keys at once.
 
+use std::convert::identity;
+
 use freshet_cluster::ROSTER_FLOOR_KEY;
 
 use super::*;
@@ -174,7 +176,6 @@ async fn use_and_put_back(rig: &Rig, sound: &Sound, shape: Shape, key: &str) {
 }
 
 async fn delete_and_load_again(rig: &Rig, shape: Shape) {
-    rig.passes_gaps.set(true);
     if shape == Shape::Held {
         rig.set_read_only(NAME, false).await;
     }
@@ -187,12 +188,20 @@ async fn delete_and_load_again(rig: &Rig, shape: Shape) {
 
 /// `kinds` are those that the shape must have among its objects.
 fn try_all(shape: Shape, kinds: &[&str]) {
-    try_all_adjusted(|_| {}, shape, kinds);
+    try_all_adjusted(|_| {}, identity, shape, kinds);
 }
 
-fn try_all_adjusted(adjust: fn(&mut Plan), shape: Shape, kinds: &[&str]) {
-    let sound = tell_adjusted(0, &Objects::new(), adjust, async |rig| build(rig, shape).await);
-    let sound = sound.unwrap();
+/// `form` turns each bucket into the one that is harmed.
+fn try_all_adjusted(
+    adjust: fn(&mut Plan),
+    form: fn(Objects) -> Objects,
+    shape: Shape,
+    kinds: &[&str],
+) {
+    let Sound { objects, earlier, rows } =
+        tell_adjusted(0, &Objects::new(), adjust, async |rig| build(rig, shape).await).unwrap();
+    let sound =
+        Sound { objects: form(objects), earlier: earlier.into_iter().map(form).collect(), rows };
     let keys =
         Vec::from_iter(sound.objects.keys().filter(|key| key.contains(NAME) && !is_mirror(key)));
     assert!(kinds.iter().all(|it| keys.iter().any(|key| kind(key) == *it)), "{keys:?}");
@@ -233,7 +242,7 @@ fn no_damage_to_a_namespace_with_a_sealed_tail_misleads_or_destroys() {
 
 #[test]
 fn no_damage_to_a_namespace_whose_slots_have_one_key_misleads_or_destroys() {
-    try_all_adjusted(without_mirrors, Shape::Sealed, &["log", "segments"]);
+    try_all_adjusted(|_| {}, without_mirrors, Shape::Sealed, &["log", "segments"]);
 }
 
 #[test]
@@ -253,7 +262,7 @@ fn no_damage_to_a_deleted_namespace_misleads_or_destroys() {
 
 #[test]
 fn no_damage_to_a_deleted_and_collected_namespace_misleads_or_destroys() {
-    try_all_adjusted(without_undo, Shape::Deleted, &["heads", "receipts"]);
+    try_all_adjusted(without_undo, identity, Shape::Deleted, &["heads", "receipts"]);
 }
 
 /// No process starts on a damaged roster, so that is left to the tests of real processes.
