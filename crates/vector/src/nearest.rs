@@ -150,8 +150,9 @@ impl Nearest {
         const SIFTED_ROW_BYTES: u64 = 8;
         let (rows, code_bytes) = (u64::from(index.directory.rows()), self.code_bytes());
         let is_sifted = !self.exact && index.sieve().is_some();
-        // A larger answer has a wider radius.
-        let bytes = SIFTED_ROW_BYTES * u64::from(self.best.count.ilog(8).max(1));
+        // A larger answer has a wider radius, and a page wider margins.
+        let margins = if self.best.leeway == Leeway::Certain { 3 } else { 1 };
+        let bytes = SIFTED_ROW_BYTES * margins * u64::from(self.best.count.ilog(8).max(1));
         if is_sifted { rows * bytes.min(code_bytes) / code_bytes } else { rows }
     }
 
