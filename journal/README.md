@@ -69,6 +69,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Signs before the codes, and corrections after them](signs-and-corrections.md)
 - [A row is found by its own vector](own-vector.md)
 - [Pages are exact, and standings are gone](exact-pages.md)
+- [A cheaper search that still tests every row](cheaper-search.md)
 - [A cursor for rankings by distance](cursor.md)
 - [How far a search goes](search-effort.md)
 - [Recall that each namespace measures and holds](recall-audits.md)

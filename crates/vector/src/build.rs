@@ -31,10 +31,10 @@ const MIN_SIEVE_DIMENSIONS: usize = 33;
 /// The rows to aim for in each cluster. Every search pays for every centroid, and a smaller cluster only
 /// makes its rows' codes a little better. That matters most for codes of one bit, which send the most rows
 /// on to be read in full (journal/cheaper-search.md).
-fn cluster_rows(rows: usize, width: Width) -> usize {
-    const MOST_CLUSTERS: usize = 1024;
-    let root = rows.isqrt() / if width == Width::One { 4 } else { 2 };
-    root.max(rows / MOST_CLUSTERS).clamp(64, 2048)
+fn cluster_rows(rows: usize, dimensions: usize) -> usize {
+    let root = rows.isqrt() / if code_width(rows, dimensions) == Width::One { 4 } else { 2 };
+    let most_clusters = if dimensions <= 256 { 2048 } else { 1024 };
+    root.max(rows / most_clusters).clamp(64, 2048)
 }
 
 /// Scanning is bound by memory, so codes are as short as will keep the shortlist to a few times the
@@ -92,7 +92,8 @@ impl<'a> IndexBuilder<'a> {
         let frame = Frame::around(attribute.metric, attribute.dimensions as usize, vectors);
         let points = Points::new(&frame, vectors);
         let width = code_width(vectors.len(), attribute.dimensions as usize);
-        let mut clusters = kmeans::cluster(&points, cluster_rows(vectors.len(), width), seed);
+        let mut clusters =
+            kmeans::cluster(&points, cluster_rows(vectors.len(), frame.center.len()), seed);
         let (groups, centres) = Groups::arrange(&mut clusters, seed);
         let mut directory = Directory {
             precision: attribute.precision,
