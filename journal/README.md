@@ -20,6 +20,7 @@ The testers and reviewers that these pages mention were language models.
 - [Where the documents contradicted each other](contradictions.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
 - [What changed after it](later-changes.md)
+- [The steps of each upgrade, up to `78f40ed8`](earlier-upgrades.md)
 - [What the corrections cost](cost-of-corrections.md)
 
 ## The log, ownership and freshness

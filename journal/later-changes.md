@@ -1,6 +1,6 @@
 # What changed from `e61725e3` to `78d26876`
 
-[The changelog](../CHANGELOG.md) has only the steps of an upgrade. These are the other changes that a user could notice.
+[Another page](earlier-upgrades.md) has the steps of each upgrade. These are the other changes that a user could notice.
 
 ## Added
 

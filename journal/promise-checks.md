@@ -362,7 +362,7 @@ and with sound ones no row grew much older than half of the deadline. With the d
 `78d26876` and `3a857c92` opened what `2dae3d4`, `e61725e3` and `49a829ce` had stored. Of 126 answers, 36, 41 and none changed, as before. None changed from `78d26876` to `3a857c92`.
 The stored bucket `format-6-complete` was written by `78d26876`. It has a sieve, trigrams and the keys of live names, but no refinements, which need 4 MB of vectors, and no customer's key.
 
-[The move from the first format](../docs/operating/upgrading.md#from-the-first-format) was followed from a build of `db8f05e` to `78d26876`, with seven namespaces: nine types of attribute, a copy, `f16`, three kinds of id, and two with no rows.
+[The move from the first format](../docs/operating/upgrading.md#from-older-builds) was followed from a build of `db8f05e` to `78d26876`, with seven namespaces: nine types of attribute, a copy, `f16`, three kinds of id, and two with no rows.
 All 25,501 rows were the same, and so were the schemas, but for defaults. `word_v2` was refused until `--schema` overrode it, and the new build refused the old bucket with the documented words.
 
 ## What broke since the corrections
@@ -518,7 +518,7 @@ Each was then staged, and in none did the former words hold. None was fixed, so 
 | Pins that move together can pass a key's limit (K8) | Before `2dae3d4` | [pins_move_together](bugs/pins_move_together.md) | To honour only some of them was tried, and broke F5. A fix needs a count for the whole cluster |
 
 Since `f357e41`, a `recall_target` no longer changes any search, since all make the highest effort, and a copy of a deleted source must begin again within half an hour.
-The default lease, the 400, the 422, "outcome unknown", the new limits and the one full stop to upgrade were decided, and are in [the changelog](../CHANGELOG.md).
+The default lease, the 400, the 422, "outcome unknown", the new limits and the one full stop to upgrade were decided, and are in [the changelog](earlier-upgrades.md).
 
 ## What broke at `2dae3d4`
 
