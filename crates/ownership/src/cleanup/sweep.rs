@@ -109,7 +109,7 @@ impl Sweeper {
             (namespaces.len(), host.now() + shortest.max(settings.collect_within() / 4));
         let (due, turns) = (self.count_due(&namespaces), &Semaphore::new(CONCURRENT_SWEEPS));
         let visit = |(rank, (name, markers))| async move {
-            // Only the work that is due is hurried.
+            // Only the work that is due, or that a wrong clock may hide, is hurried.
             let _turn = if rank < due { None } else { Some(turns.acquire().await) };
             host.now() < end && self.visit_anywhere(name, markers).await
         };
@@ -176,7 +176,10 @@ impl Sweeper {
     fn count_due(&self, namespaces: &[(Name, Vec<Marker>)]) -> usize {
         let (order, now) =
             (self.registry.sweep_order.lock(), self.registry.context.host.wall_time());
-        namespaces.iter().filter(|(name, it)| order.rank(name, it, now).0 == Urgency::Due).count()
+        namespaces
+            .iter()
+            .filter(|(name, it)| order.rank(name, it, now).0 <= Urgency::Misdated)
+            .count()
     }
 
     fn falls_to_us(&self, name: &Name) -> bool {
@@ -200,7 +203,8 @@ impl Sweeper {
             }
             Err(_) => false,
         };
-        self.registry.sweep_order.lock().note_visit(&name, &markers, is_done, context.host.now());
+        let now = (context.host.now(), context.host.wall_time());
+        self.registry.sweep_order.lock().note_visit(&name, &markers, is_done, now);
         is_done
     }
 

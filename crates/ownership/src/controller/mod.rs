@@ -412,7 +412,7 @@ async fn leave(
     if left.is_ok()
         && let Some(marker) = marker
     {
-        let now = registry.context.host.now();
+        let now = (registry.context.host.now(), registry.context.host.wall_time());
         registry.sweep_order.lock().note_release(owned.name(), marker, next_work, now);
     }
     note_attempt_to_leave(&registry, &owned, left);

@@ -16,6 +16,8 @@ use freshet_storage::paths::Marker;
 pub(crate) enum Urgency {
     /// There is a tail to index or a purge to do.
     Due,
+    /// There may be: a reminder lies further ahead than a purge waits, and a wrong clock may have dated it.
+    Misdated,
     /// There may be, since this node knows nothing of some marker.
     Unknown,
     CanWait,
@@ -32,22 +34,36 @@ pub(crate) struct SweepOrder(BTreeMap<(Name, ObjectId), Known>);
 struct Known {
     /// When this node last left the marker, or set out to visit it.
     seen: Instant,
+    /// The time of day then. If the clock has been set back since, `due` means nothing.
+    seen_at: i64,
     /// When work falls due, as a time of day, if that is known.
     due: Option<i64>,
 }
 
 impl SweepOrder {
     /// This node has given up a namespace that keeps `marker`, and has work that is `due` then, if any.
-    pub fn note_release(&mut self, name: &Name, marker: ObjectId, due: Option<i64>, now: Instant) {
-        self.0.insert((name.clone(), marker), Known { seen: now, due });
+    pub fn note_release(
+        &mut self,
+        name: &Name,
+        marker: ObjectId,
+        due: Option<i64>,
+        (seen, seen_at): (Instant, i64),
+    ) {
+        self.0.insert((name.clone(), marker), Known { seen, seen_at, due });
     }
 
     /// A visit that has `succeeded` leaves what is still due to the owner's own marker.
-    pub fn note_visit(&mut self, name: &Name, markers: &[Marker], succeeded: bool, now: Instant) {
+    pub fn note_visit(
+        &mut self,
+        name: &Name,
+        markers: &[Marker],
+        succeeded: bool,
+        (seen, seen_at): (Instant, i64),
+    ) {
         for marker in markers {
             let known = self.0.get(&(name.clone(), marker.id));
             let due = known.and_then(|known| known.due).filter(|_| !succeeded);
-            self.0.insert((name.clone(), marker.id), Known { seen: now, due });
+            self.0.insert((name.clone(), marker.id), Known { seen, seen_at, due });
         }
     }
 
@@ -61,7 +77,7 @@ impl SweepOrder {
     }
 
     /// Namespaces are visited in the order of this. Among equals, the one that was seen last goes last, so
-    /// sweeps that are cut short still come to all.
+    /// sweeps that are cut short still come to all. Reminders that can wait are not among the `markers`.
     pub fn rank(
         &self,
         name: &Name,
@@ -69,11 +85,12 @@ impl SweepOrder {
         wall_time: i64,
     ) -> (Urgency, Option<Instant>) {
         let known = |marker: &Marker| self.0.get(&(name.clone(), marker.id));
-        let urgency = |marker: &Marker| match known(marker) {
+        let urgency = |marker: &Marker| match known(marker).filter(|it| it.seen_at <= wall_time) {
             _ if marker.due.is_some_and(|due| due <= wall_time) => Urgency::Due,
             Some(Known { due: Some(due), .. }) if *due <= wall_time => Urgency::Due,
             Some(_) if marker.due.is_some() => Urgency::Early,
             Some(_) => Urgency::CanWait,
+            None if marker.due.is_some() => Urgency::Misdated,
             None => Urgency::Unknown,
         };
         let last_seen = markers.iter().filter_map(known).map(|known| known.seen).max();

@@ -1,0 +1,23 @@
+# Reminders that a wrong clock had dated held up a purge
+
+- **Status:** fixed
+- **Harm:** broken promise
+- **Found by:** an independent check of the promises
+- **Test:** `reminders_that_a_wrong_clock_has_dated_hold_up_no_purge` in `testing/simulation/tests/scenarios/many_names.rs`
+
+## How it showed
+
+A node's clock was 700 s ahead while it deleted 301 namespaces, and it restarted with the right time. The last one's segment stayed for 229 s.
+The deadline was 86 s, which a wrong clock may at most double. The delay grew with the names.
+
+## Cause
+
+A sweep does visit a reminder that lies further ahead than any purge waits. But it took that for work that can wait, of which it does eight at a time.
+
+## Fix
+
+Such a reminder is hurried as due work is, after that, unless this node has left it or seen to it. What a node knows from before its clock was set back does not count.
+
+## Cost
+
+After a restart, reminders that rightly lie far ahead are visited up to 64 at a time. They are no more visits than before.
