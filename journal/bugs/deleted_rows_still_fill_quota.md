@@ -1,9 +1,8 @@
 # Deleted rows filled a quota, and can still be billed
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** broken promise
 - **Test:** `deleting_the_largest_rows_makes_room_under_a_quota`, `a_row_that_is_deleted_before_it_is_indexed_is_not_billed` and `a_large_row_that_is_deleted_is_not_billed` in `crates/freshet/tests/cluster/key_lifecycle.rs`
-- **Left:** Bills and `approx_logical_bytes` still take an indexed row that was deleted to be of the mean size until its segment is rewritten, unless a quota has had it weighed.
 
 ## How it showed
 
@@ -15,6 +14,10 @@ rows, which left 0.21 MB. It still got a 403, and each query was billed for 5.95
 A segment's bytes are prorated by its count of live rows, until it is rewritten.
 
 ## Fix
+
+Each segment [stores the size of every row](../usage-at-the-commit.md), and the weighing below is deleted.
+
+## The first fix
 
 If a namespace would be over its quota with its hidden rows, the owner reads them and subtracts their exact size. Each segment
 remembers what has been weighed, so a row is read once. One write spends at most 5 s on it, and the next goes on.

@@ -1,10 +1,9 @@
 # A write whose resend alone is answered counts no bytes in the usage
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester of keys
 - **Test:** `usage_counts_the_bytes_of_a_write_whose_resend_alone_is_answered` in `crates/freshet/tests/cluster/audit_log.rs`
-- **Left:** The usage lacks the bytes of a write that was applied after its client hung up, even if a resend is answered. No row is affected. `usage_counts_the_bytes_of_a_write_whose_resend_alone_is_answered` is expected to fail.
 
 ## How it showed
 
@@ -17,7 +16,7 @@ The node that a client calls counts the bytes of each reply. The abandoned attem
 
 ## Fix
 
-None is small and safe. These were weighed, and not built:
+[The owner counts at the commit](../usage-at-the-commit.md). At first no fix seemed small and safe:
 
 - Counting a repeat counts a write twice whenever both attempts are answered, which overcharges.
 - Counting it only if the first attempt was not needs that fact in the receipt, which is stored before it is known.

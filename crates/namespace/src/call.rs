@@ -1,5 +1,8 @@
 //! One attempt at a request.
 
+use std::fmt::Debug;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use freshet_cluster::Ticket;
 use freshet_host::Instant;
@@ -27,6 +30,15 @@ pub struct Call {
     pub presence: Option<Presence>,
     /// Empty unless it is a query.
     pub text: QueryText,
+    /// Who is billed for what it writes.
+    pub payer: Option<Arc<dyn Payer>>,
+}
+
+/// An account of the bytes that are written. The owner charges it at the commit, which happens once for each
+/// write, however many attempts there are and whichever of them is answered.
+pub trait Payer: Debug + Send + Sync {
+    /// A write of this size has been committed.
+    fn charge(&self, logical_bytes: u64);
 }
 
 /// A query as its client sent it, which is how it is passed to the holders of a spread namespace.

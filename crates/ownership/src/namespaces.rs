@@ -390,11 +390,6 @@ impl Namespaces {
         Ok(self.open(call).await?.for_request().metadata(call).await?.size)
     }
 
-    /// Whether the namespace's rows have `limit` logical bytes or more. It may read deleted rows to find out.
-    pub async fn has_reached(&self, call: &Call, limit: u64) -> Result<bool, Failure> {
-        self.open(call).await?.for_request().has_reached(call, limit).await
-    }
-
     /// Describes the namespace, schema included, to a client that may be waiting for its index.
     pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
         let owned = self.open(call).await?;

@@ -38,7 +38,7 @@ impl Delta {
     pub fn between(base: Option<&Snapshot>, target: &Snapshot) -> Self {
         assert!(target.chunks().next().is_none(), "a tail is searched only where it is");
         let known = base.map_or(&[][..], Snapshot::live_segments);
-        let entry = |LiveSegment { segment, hidden }: &LiveSegment| {
+        let entry = |LiveSegment { segment, hidden, .. }: &LiveSegment| {
             let most_listed = ALWAYS_LISTED_ROWS.max(segment.rows() / BITS_PER_LISTED_ROW);
             let is_near = |it: &LiveSegment| {
                 Arc::ptr_eq(&it.segment, segment)
@@ -91,13 +91,13 @@ impl Delta {
                     let kept = base.and_then(|base| base.live_segments().get(place));
                     let mut live = kept.ok_or_else(lacking)?.clone();
                     ensure(rows.iter().all(|row| *row < live.segment.rows()), "no such row")?;
-                    rows.into_iter().for_each(|row| live.hidden.flip(row));
+                    rows.into_iter().for_each(|row| live.flip(row));
                     live
                 }
                 Entry::New(info, hidden) => {
                     let segment = opened.iter().find(|it| *it.info() == *info);
                     ensure(hidden.fits(info.rows), "no such row")?;
-                    LiveSegment { segment: segment.ok_or_else(lacking)?.clone(), hidden }
+                    LiveSegment::hiding(segment.ok_or_else(lacking)?.clone(), hidden)
                 }
             });
         }

@@ -65,7 +65,7 @@ impl Snapshot {
         let known =
             &Vec::from_iter(segments.iter().map(|it| checkpoint.get(it.info().object, it.rows())));
         let mut live = Vec::from_iter(segments.iter().zip(known).map(|(segment, known)| {
-            LiveSegment { segment: segment.clone(), hidden: known.cloned().unwrap_or_default() }
+            LiveSegment::hiding(segment.clone(), known.cloned().unwrap_or_default())
         }));
         let wanted = (0..segments.len()).flat_map(|older| {
             let newer = (older + 1..segments.len())
@@ -189,7 +189,7 @@ impl Snapshot {
             (0..count).map(|input| (input, Lookup::TombstonesHeldBy(&older.segment)))
         });
         lookups.run(&mut held, wanted, reader)?;
-        let others = |LiveSegment { segment, hidden: held }| {
+        let others = |LiveSegment { segment, hidden: held, .. }| {
             let mut needless = Hidden::default();
             let unheld = held.live(segment.tombstones().end().ordinal);
             bitmap::ones(&unheld).for_each(|ordinal| needless.hide(ordinal));
@@ -281,27 +281,6 @@ impl Snapshot {
         self.0.size
     }
 
-    /// No less than its exact logical bytes, of which [`Self::size`] gives an estimate.
-    pub fn most_logical_bytes(&self) -> u64 {
-        let in_segments = self.0.segments.iter().map(LiveSegment::most_logical_bytes);
-        in_segments.fold(self.0.tail.size().logical_bytes, u64::saturating_add)
-    }
-
-    /// Whether its rows have `limit` logical bytes or more, or `None` if that takes a further call. It reads no more
-    /// hidden rows than it must, and none twice.
-    pub fn has_reached(&self, limit: u64, reader: &Reader) -> Result<Option<bool>, ReadError> {
-        let Contents { schema, segments, .. } = &*self.0;
-        if self.most_logical_bytes() < limit {
-            return Ok(Some(false));
-        }
-        for live in segments {
-            if live.weigh_more(schema, reader)? {
-                return Ok(None);
-            }
-        }
-        Ok(Some(true))
-    }
-
     /// The memory that the tail's indexes take beyond what the size of its rows would suggest.
     pub fn excess_tail_bytes(&self) -> u64 {
         self.0.tail.excess_bytes()
@@ -317,7 +296,7 @@ impl Snapshot {
     ) -> Result<Vec<Vector>, ReadError> {
         let Some(declared) = self.0.schema.vector(attribute) else { return Ok(Vec::new()) };
         let (mut round, mut holding) = (Round::default(), Vec::new());
-        for LiveSegment { segment, hidden } in &self.0.segments {
+        for LiveSegment { segment, hidden, .. } in &self.0.segments {
             let Some(index) = segment.vector_index(&self.0.schema, attribute)? else { continue };
             let mut rows = hidden.live(segment.rows());
             if let Some(presence) = declared.presence {

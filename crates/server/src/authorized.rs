@@ -10,6 +10,7 @@ use crate::deferral::Token;
 use crate::endpoint::{Endpoint, Operation};
 use crate::forward::Request;
 use crate::keys::{Grant, Tenant};
+use crate::records::BilledKey;
 use crate::{gzip, identity};
 
 pub(crate) struct Authorized {
@@ -55,6 +56,7 @@ impl Authorized {
             grant: (operation.is_write()
                 || matches!(operation, Operation::UpdateSchema | Operation::UpdateMetadata))
             .then(|| self.grant.clone()),
+            billed_key: operation.is_write().then(|| BilledKey::of(&self.grant)),
             idempotency_key: identity::idempotency_key(&head.headers),
             is_key_random: identity::is_key_random(&head.headers),
             retry_count: identity::retry_count(&head.headers),

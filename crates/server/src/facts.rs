@@ -26,6 +26,9 @@ pub(crate) struct Facts {
     pub(crate) search: Option<Search>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) details: Option<Box<Details>>,
+    /// Whether the owner has counted the bytes written. One of an earlier build leaves that to the router.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_charged: bool,
 }
 
 /// A query's stages, the bytes that it searched, what it returned, and the commit stamp of the last write
@@ -87,7 +90,7 @@ impl Facts {
 
     /// Those of one step of a query across namespaces.
     pub(crate) fn of_step(stages: Stages) -> Self {
-        Self { search: Some(Search(stages, 0, Returned::default(), 0)), details: None }
+        Self { search: Some(Search(stages, 0, Returned::default(), 0)), ..Self::default() }
     }
 
     /// The reply to a query, and its facts. With `id_labels`, those list its ids.
@@ -100,7 +103,7 @@ impl Facts {
         let returned = reply.returned();
         let stamp = if let Stamps::One(stamp) = outcome.stamps { stamp } else { 0 };
         let search = Search(timing.stages, outcome.size.logical_bytes, returned, stamp);
-        let mut facts = Self { search: Some(search), details: None };
+        let mut facts = Self { search: Some(search), ..Self::default() };
         if let Stamps::Each(stamps) = &outcome.stamps {
             facts.details().last_included_writes = api::render_stamps(stamps);
         }

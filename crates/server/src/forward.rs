@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::endpoint::Operation;
 use crate::keys::{Access, Grant, KeyId, Tenant};
+use crate::records::BilledKey;
 use crate::reply::Reply;
 use crate::step::Step;
 
@@ -27,6 +28,9 @@ pub(crate) struct Request {
     pub(crate) api_key: Option<KeyId>,
     /// For a request whose body may ask for more: the source of a copy, or the end of `read_only`.
     pub(crate) grant: Option<Arc<Grant>>,
+    /// Set for a write. A router of an earlier build leaves it out, and counts the bytes itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) billed_key: Option<BilledKey>,
     pub(crate) idempotency_key: Option<RequestHash>,
     /// Whether that key is a random UUID.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -69,6 +73,7 @@ impl Request {
             tenant: call.tenant,
             api_key: None,
             grant: None,
+            billed_key: None,
             idempotency_key: None,
             is_key_random: false,
             was_deferred: false,

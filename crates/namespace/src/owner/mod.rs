@@ -188,11 +188,6 @@ impl Owner {
         Ok(metadata)
     }
 
-    /// Whether its rows have `limit` logical bytes or more.
-    pub async fn has_reached(&self, call: &Call, limit: u64) -> Result<bool, Failure> {
-        Ok(self.replica.has_reached(call.deadline, limit).await?)
-    }
-
     /// Has the writes so far indexed promptly, however many small folds the node is making.
     pub fn hasten_indexing(&self) {
         self.publisher.note_awaited(self.tenure.context.host.now());

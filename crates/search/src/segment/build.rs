@@ -6,7 +6,7 @@ use freshet_format::{BlockWriter, Damaged, ObjectId, Unknown, envelope};
 use freshet_model::{AttributeId, Schema, VectorId};
 use freshet_vector::Rotation;
 
-use super::{Built, Directory, SegmentInfo, front};
+use super::{Built, Directory, RowSizes, SegmentInfo, front};
 use crate::blocks::ensure;
 use crate::dictionary::Dictionary;
 use crate::index::column::Column;
@@ -70,11 +70,11 @@ pub(super) fn build(
     }
     let rows = u32::try_from(ids.len()).map_err(Damaged::new)?;
     let is_kept = |id| schema.vector(id).is_some_and(|vector| !vector.dropped);
-    let (mut attributes, mut logical_bytes) = survey(schema, &stored, is_kept)?;
+    let (mut attributes, mut sizes) = survey(schema, &stored, is_kept)?;
     let mut stripped = Vec::new();
     if attributes.iter().any(|attribute| schema.is_dropped(*attribute)) {
         stored = without_dropped(schema, &stored, &mut stripped)?;
-        (attributes, logical_bytes) = survey(schema, &stored, is_kept)?;
+        (attributes, sizes) = survey(schema, &stored, is_kept)?;
     }
     let seed = object.0 as u64;
     let new_rows = NewRows {
@@ -90,6 +90,9 @@ pub(super) fn build(
     indexes.texts.old = old_texts;
     let row_numbers = indexes.vectors.row_numbers();
     assert_eq!(row_numbers.len(), ids.len(), "every row has a number");
+    let logical_bytes = sizes.iter().copied().map(u64::from).sum();
+    let row_sizes = Some(RowSizes::new(&sizes, &row_numbers));
+    drop(sizes);
 
     let mut writer = BlockWriter::new(object);
     writer.reserve(generous_size(schema, &stored));
@@ -113,7 +116,8 @@ pub(super) fn build(
     let mut prefetches = Vec::new();
     let indexes = indexes.finish(&row_numbers, &mut writer, &mut prefetches)?;
 
-    let directory = Directory { rows, logical_bytes, table, ids, tombstones, attributes, indexes };
+    let directory =
+        Directory { rows, logical_bytes, row_sizes, table, ids, tombstones, attributes, indexes };
     let directory_block = writer.push(&envelope::encode(&directory));
     let info = SegmentInfo {
         object,
@@ -160,23 +164,23 @@ fn generous_size(schema: &Schema, rows: &[StoredRow<'_>]) -> usize {
     rows.iter().map(|row| fixed + 3 * row.0.len()).sum()
 }
 
-/// Checks `rows` against the schema. Gives the attributes that any holds, and their logical size
-/// with those of their vectors that `is_stored`.
+/// Checks `rows` against the schema. Gives the attributes that any holds, and the logical size of each
+/// with those of its vectors that `is_stored`.
 pub(super) fn survey(
     schema: &Schema,
     rows: &[StoredRow<'_>],
     is_stored: impl Fn(VectorId) -> bool,
-) -> Result<(Vec<AttributeId>, u64), Damaged> {
+) -> Result<(Vec<AttributeId>, Vec<u32>), Damaged> {
     let mut populated = vec![None; schema.attributes.len()];
     let vector_bytes = |presence: Option<AttributeId>| -> u64 {
         let vectors = VectorId::all().zip(&schema.vectors);
         let vectors = vectors.filter(|(id, it)| it.presence == presence && is_stored(*id));
         vectors.map(|(_, it)| u64::from(it.dimensions) * size_of::<f32>() as u64).sum()
     };
-    let mut logical_bytes = rows.len() as u64 * vector_bytes(None);
+    let (mut sizes, bytes_of_every_row) = (Vec::with_capacity(rows.len()), vector_bytes(None));
     for row in rows {
         let (id, cells) = row.split()?;
-        logical_bytes += id.logical_bytes();
+        let mut logical_bytes = bytes_of_every_row + id.logical_bytes();
         let mut previous = None;
         for cell in cells {
             let cell = cell?;
@@ -190,6 +194,7 @@ pub(super) fn survey(
                 logical_bytes += element?.logical_bytes();
             }
         }
+        sizes.push(u32::try_from(logical_bytes).map_err(Damaged::new)?);
     }
-    Ok((populated.into_iter().flatten().collect(), logical_bytes))
+    Ok((populated.into_iter().flatten().collect(), sizes))
 }

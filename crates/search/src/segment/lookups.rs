@@ -9,7 +9,6 @@ use std::mem::take;
 use freshet_format::{ReadError, Reader, Round};
 
 use super::{LiveSegment, Segment};
-use crate::Hidden;
 use crate::dictionary::{Dictionary, PAGE_KEYS};
 use crate::key::Key;
 
@@ -54,13 +53,13 @@ impl<'a> Lookup<'a> {
         target: &mut LiveSegment,
         reader: &Reader,
     ) -> Result<(), ReadError> {
-        let LiveSegment { segment, hidden } = target;
+        let segment = &target.segment.clone();
         let (owner, dictionary, holder) = match self {
             Self::Listed(ids) => {
                 let ids = &ids[step * STEP_IDS..ids.len().min((step + 1) * STEP_IDS)];
                 return segment
                     .ids()
-                    .find_ids(ids, segment.through(reader), |_, it| hidden.hide(it));
+                    .find_ids(ids, segment.through(reader), |_, it| target.hide(it));
             }
             Self::Stored(newer, ids) => (newer, ids, &**segment),
             Self::TombstonesHeldBy(older) => (&**segment, segment.tombstones(), older),
@@ -70,11 +69,11 @@ impl<'a> Lookup<'a> {
         let page = dictionary.page(index, &block)?;
         let ids = (first..page.keys.len().min(first + STEP_IDS)).map(|it| page.keys.get(it));
         let ids = ids.collect::<Result<Vec<_>, _>>()?;
-        holder.ids().find_ids(&ids, holder.through(reader), |place, row| {
-            hidden.hide(match self {
-                Self::TombstonesHeldBy(_) => page.span.start.ordinal + (first + place) as u32,
-                _ => row,
-            })
+        holder.ids().find_ids(&ids, holder.through(reader), |place, row| match self {
+            Self::TombstonesHeldBy(_) => {
+                target.hidden.hide(page.span.start.ordinal + (first + place) as u32);
+            }
+            _ => target.hide(row),
         })
     }
 }
@@ -84,7 +83,7 @@ impl<'a> Lookup<'a> {
 pub struct IdLookups {
     window_bytes: u64,
     /// After a round that lacked blocks: each segment's marks, and each look-up's first unfinished step.
-    marks: Vec<Hidden>,
+    marks: Vec<LiveSegment>,
     next_steps: Vec<usize>,
 }
 
@@ -109,7 +108,7 @@ impl IdLookups {
         let (marks, mut next_steps) = (take(&mut self.marks), take(&mut self.next_steps));
         let is_resumed = !marks.is_empty();
         for (target, marks) in targets.iter_mut().zip(marks) {
-            target.hidden = marks;
+            *target = marks;
         }
         let mut room = Room { window_bytes: self.window_bytes, is_full: false, reader };
         let (mut round, mut has_advanced) = (Round::default(), false);
@@ -141,7 +140,7 @@ impl IdLookups {
             return Ok(());
         }
         self.next_steps = next_steps;
-        self.marks.extend(targets.iter().map(|target| target.hidden.clone()));
+        self.marks = targets.to_vec();
         // Only after progress that is kept, so the work still ends.
         if is_resumed && has_advanced && reader.pinned_bytes() > self.window_bytes / 2 {
             reader.unpin_all();

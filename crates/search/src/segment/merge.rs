@@ -120,7 +120,8 @@ pub fn check(schema: &Schema, info: &SegmentInfo, reader: &Reader) -> Result<(),
     versions.sort_unstable_by_key(|version| version.id);
     ensure(versions.is_sorted_by(|left, right| left.id < right.id), "an id is listed twice")?;
     let rows: Vec<_> = versions.iter().filter_map(|version| Some(version.document?.0)).collect();
-    let (_, logical_bytes) = survey(schema, &rows, |id| input.segment.indexes().vectors.has(id))?;
+    let (_, sizes) = survey(schema, &rows, |id| input.segment.indexes().vectors.has(id))?;
+    let logical_bytes: u64 = sizes.into_iter().map(u64::from).sum();
     Ok(ensure(logical_bytes == input.segment.logical_bytes(), "rows differ from their total")?)
 }
 

@@ -11,8 +11,8 @@ mod live;
 mod lookups;
 mod merge;
 mod opening;
+mod row_sizes;
 mod split;
-mod weight;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,7 +24,6 @@ use freshet_format::{
 use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Field, Schema, VectorId};
 use freshet_vector::Index;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use self::fold::{fold, fold_within};
@@ -34,6 +33,7 @@ pub use self::lookups::IdLookups;
 pub(crate) use self::lookups::Lookup;
 pub use self::merge::{TextSource, check, merge, merge_with};
 pub use self::opening::{Purpose, ranges_to_open};
+use self::row_sizes::RowSizes;
 pub use self::split::{Share, Split, share_count};
 use crate::blocks::{Blocks, ensure};
 use crate::dictionary::Dictionary;
@@ -115,6 +115,9 @@ pub struct Built {
 struct Directory {
     rows: u32,
     logical_bytes: u64,
+    /// Earlier builds stored only that total.
+    #[serde(default)]
+    row_sizes: Option<RowSizes>,
     /// Taken out when the segment is opened.
     table: RowLayout,
     ids: Column,
@@ -133,6 +136,7 @@ impl Directory {
     fn check(&self, info: &SegmentInfo) -> Result<(), Damaged> {
         self.tombstones.check()?;
         self.ids.check(self.rows)?;
+        self.row_sizes.iter().try_for_each(|sizes| sizes.check(self.rows))?;
         let is_valid = self.rows == info.rows
             && self.tombstones.end().ordinal == info.tombstones
             && self.ids.dictionary.end().ordinal == self.rows
@@ -152,20 +156,12 @@ pub(crate) enum Access<'a> {
     Rows,
 }
 
-/// An open segment: its directory, and nothing that grows with its rows beyond that.
+/// An open segment: its directory, of which only the sizes of the rows take a byte or two for each.
 pub struct Segment {
     info: SegmentInfo,
     directory: Directory,
     table: Arc<RowTable>,
     indexes: Indexes,
-    weighed: Mutex<Weighed>,
-}
-
-/// The hidden rows of a segment that have been weighed, and their logical bytes.
-#[derive(Clone, Default)]
-struct Weighed {
-    rows: crate::Hidden,
-    bytes: u64,
 }
 
 impl Segment {
@@ -180,8 +176,7 @@ impl Segment {
         let layout = std::mem::take(&mut directory.table);
         let table = Arc::new(RowTable::open(info.contents, info.rows, layout)?);
         let indexes = Indexes::open(std::mem::take(&mut directory.indexes), info.contents, &table)?;
-        let segment =
-            Self { info: info.clone(), directory, table, indexes, weighed: Mutex::default() };
+        let segment = Self { info: info.clone(), directory, table, indexes };
         let mut blocks = segment.blocks();
         blocks.sort_unstable();
         let apart = blocks.is_sorted_by(|left, right| left.range().end <= right.offset);
@@ -211,6 +206,12 @@ impl Segment {
 
     pub(crate) fn logical_bytes(&self) -> u64 {
         self.directory.logical_bytes
+    }
+
+    /// In a segment of an earlier build, every row is taken to be of the mean size.
+    fn logical_bytes_of(&self, row: u32) -> u64 {
+        let mean = || self.logical_bytes() / u64::from(self.rows().max(1));
+        self.directory.row_sizes.as_ref().map_or_else(mean, |sizes| sizes.get(row))
     }
 
     pub(crate) fn table(&self) -> &RowTable {

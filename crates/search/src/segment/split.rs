@@ -318,7 +318,7 @@ impl Split {
         let sampled_bytes = Vec::from_iter(self.inputs.iter().map(sampled));
         let mut pieces = Vec::new();
         for (cluster, &(input, ref rows, _)) in clusters.iter().enumerate() {
-            let LiveSegment { segment, hidden } = &self.inputs[input];
+            let LiveSegment { segment, hidden, .. } = &self.inputs[input];
             if rows.is_empty() {
                 continue;
             }

@@ -31,6 +31,7 @@ use crate::handler::running::Running;
 use crate::keys::Access;
 use crate::keys::quotas::exceeded;
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered, sized};
+use crate::records::Records;
 use crate::reply::{News, Reply, Resend};
 use crate::{gzip, identity};
 
@@ -46,6 +47,7 @@ pub(crate) struct Owner {
     pub(crate) namespaces: Namespaces,
     pub(crate) admission: Arc<Admission>,
     pub(crate) limits: Limits,
+    pub(crate) records: Arc<Records>,
     pub(crate) running: Running,
     pub(crate) parts: held::HeldParts,
     pub(crate) new_pins: pins::NewPins,
@@ -114,6 +116,7 @@ impl Owner {
             held_bytes: 0,
             presence: None,
             text: request.query_text(),
+            payer: None,
         };
         let share = Share::new(request.tenant, request.name.as_str());
         let mut work = Work { request, call, attempt, began, as_follower, share };

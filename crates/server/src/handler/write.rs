@@ -42,7 +42,9 @@ impl Owner {
         if !work.request.may_delete() && matches!(&write, api::Write::Batch(it) if it.removes()) {
             return Ok(Reply::may_not_delete());
         }
-        let call = &Call { held_bytes: parsed.request_bytes(), ..work.call.clone() };
+        let payer = self.records.payer(work.request);
+        facts.is_charged = payer.is_some();
+        let call = &Call { held_bytes: parsed.request_bytes(), payer, ..work.call.clone() };
         let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
         let refusal =
             if is_forbidden { Some(forbidden()) } else { self.check_quotas(work, &write).await? };
@@ -129,9 +131,9 @@ impl Owner {
             return Ok(None);
         }
         match self.namespaces.size(&work.call).boxed().await {
-            Ok(_) => {
+            Ok(size) => {
                 let Some(limit) = max_namespace_bytes.map(|it| it.get()) else { return Ok(None) };
-                let is_full = self.namespaces.has_reached(&work.call, limit).boxed().await?;
+                let is_full = size.logical_bytes >= limit;
                 Ok(is_full.then(|| exceeded("max_namespace_bytes", limit, "delete some rows")))
             }
             Err(Failure::Error(Error::NotFound(_))) => {

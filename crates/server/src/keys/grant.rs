@@ -201,7 +201,7 @@ pub(super) fn beginnings(text: &str) -> impl Iterator<Item = &str> {
 /// A key's id is the start of its digest, so whoever holds a leaked key can work its id out.
 /// It holds the digest's first word, and shows six bytes of that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct KeyId(pub(super) u64);
+pub(crate) struct KeyId(pub(crate) u64);
 
 impl KeyId {
     pub(super) fn of(digest: &KeyDigest) -> Self {

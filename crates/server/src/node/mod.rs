@@ -102,7 +102,9 @@ impl Node {
             cluster.clone(),
             namespaces.memory().clone(),
         ));
+        let records = Records::new(host.clone());
         let router = Arc::new(Router::new(Owner {
+            records: records.clone(),
             host,
             cluster,
             namespaces,
@@ -114,7 +116,7 @@ impl Node {
         }));
         Ok(Self(Arc::new(Shared {
             background: BackgroundCopies::new(router.clone(), deferrals.clone()),
-            records: Records::new(router.owner.host.clone()),
+            records,
             router,
             deferrals,
             keys: settings.keys,

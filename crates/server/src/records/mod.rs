@@ -18,12 +18,14 @@ use freshet_bucket::Bucket;
 use freshet_cluster::{Cluster, read_roster};
 use freshet_host::{Host, Instant, vital};
 use freshet_model::{Error, Name};
+use freshet_namespace::Payer;
 use http::HeaderMap;
 
 use self::audit_log::{AuditLog, Priority, Unsecured};
 use self::record::{Occasion, Record, UNANSWERED};
 pub use self::settings::{AuditDestination, AuditLevel, RecordSettings};
-use self::usage::{SAVE_INTERVAL, UsageTables};
+pub(crate) use self::usage::BilledKey;
+use self::usage::{Account, SAVE_INTERVAL, UsageTables};
 pub use self::usage::{UsageLine, UsageTotals};
 use crate::audit_headers::recorded_headers;
 pub(crate) use crate::audit_headers::{REQUEST_ID, given_request_id};
@@ -31,6 +33,7 @@ use crate::authorized::Authorized;
 use crate::deferral::Token;
 use crate::endpoint::{Endpoint, Operation};
 use crate::facts::Facts;
+use crate::forward::Request;
 use crate::keys::Grant;
 use crate::meters::{self, Meter};
 use crate::reply::{Reply, Resend};
@@ -46,7 +49,7 @@ pub(crate) struct Records {
     pub(crate) queries: Meter,
     pub(crate) writes: Meter,
     next_warning_ms: AtomicU64,
-    usage: UsageTables,
+    usage: Arc<UsageTables>,
     /// Unset until the node is told where to keep them, which under simulation it never is.
     kept: OnceLock<Kept>,
 }
@@ -96,7 +99,7 @@ impl Records {
             queries: Meter::new(Operation::Query.label()),
             writes: Meter::new(Operation::Write.label()),
             next_warning_ms: AtomicU64::new(0),
-            usage: UsageTables::default(),
+            usage: Arc::default(),
             kept: OnceLock::new(),
         })
     }
@@ -208,6 +211,17 @@ impl Records {
             audit_log.append(&record.take_line(&settings.node, time, is_slow), priority, now);
         (priority == Priority::Deletion && record.status == 200)
             .then(|| Unsecured { batch, line: record.take_line(&settings.node, time, is_slow) })
+    }
+
+    /// What this node charges if it commits `request`.
+    pub(crate) fn payer(&self, request: &Request) -> Option<Arc<dyn Payer>> {
+        Some(Arc::new(Account {
+            host: self.host.clone(),
+            tables: self.usage.clone(),
+            grant: request.grant.clone()?,
+            key: request.billed_key?,
+            namespace: request.name.clone(),
+        }))
     }
 
     /// Whether owners are to say which rows a request returned or named.

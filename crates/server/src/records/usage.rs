@@ -1,16 +1,21 @@
 //! Totals by key and namespace, which `freshet usage` adds up.
 //!
+//! The node that a client calls counts its requests. The owner counts the bytes that it commits, since a write can
+//! be applied though no attempt at it is answered, or be answered twice.
+//!
 //! Each process has one object for each hour in which it served anything, and rewrites it once a minute.
 //! An object for each minute would make a month's report read sixty times as many.
 
 use std::collections::{HashMap, VecDeque};
-use std::io;
+use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
 use freshet_api::Returned;
 use freshet_bucket::{Bucket, Swapped, Tag};
 use freshet_host::Host;
 use freshet_model::Name;
+use freshet_namespace::Payer;
 use freshet_storage::paths;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,7 +25,7 @@ use super::record::{Record, json_line};
 use super::sink::blocking;
 use crate::facts::Search;
 use crate::gzip;
-use crate::keys::KeyId;
+use crate::keys::{Grant, KeyId};
 
 pub(super) const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 const HOUR_MS: i64 = 3_600_000;
@@ -71,7 +76,7 @@ impl UsageTotals {
             writes: written.is_some().into(),
             bytes_queried: queried.into(),
             bytes_returned: returned,
-            bytes_written: written.unwrap_or(0),
+            bytes_written: written.filter(|_| !record.facts.is_charged).unwrap_or(0),
         }
     }
 
@@ -87,6 +92,41 @@ impl UsageTotals {
     }
 }
 
+/// The id of the key that sent a write, as its owner is told it. A node that needs no keys has none.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct BilledKey {
+    id: Option<u64>,
+}
+
+impl BilledKey {
+    pub(crate) fn of(grant: &Grant) -> Self {
+        Self { id: grant.id.map(|id| id.0) }
+    }
+}
+
+/// One key's line for one namespace.
+pub(super) struct Account {
+    pub host: Host,
+    pub tables: Arc<UsageTables>,
+    pub grant: Arc<Grant>,
+    pub key: BilledKey,
+    pub namespace: Name,
+}
+
+impl Payer for Account {
+    fn charge(&self, bytes_written: u64) {
+        let key = (self.grant.name.as_str(), self.key.id.map(KeyId));
+        let totals = UsageTotals { bytes_written, ..UsageTotals::default() };
+        self.tables.add(key, Some(&self.namespace), totals, self.host.wall_time());
+    }
+}
+
+impl fmt::Debug for Account {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_tuple("Account").field(&self.grant.name).finish()
+    }
+}
+
 /// The contents of one object.
 #[derive(Clone, Default)]
 struct Table {
@@ -95,7 +135,8 @@ struct Table {
     /// Counts this process's tables.
     number: u64,
     lines: HashMap<(Option<KeyId>, Option<Name>), UsageLine, foldhash::fast::RandomState>,
-    requests: u64,
+    /// How often it has been added to.
+    changes: u64,
 }
 
 /// The last object that was sent to the bucket.
@@ -104,8 +145,8 @@ struct Saved {
     /// Tells this process's objects from others'.
     first_token: Option<u64>,
     number: u64,
-    /// How many requests it is known to have counted.
-    requests: u64,
+    /// How many of its table's changes it is known to have.
+    changes: u64,
     tag: Option<Tag>,
     is_in_doubt: bool,
 }
@@ -123,8 +164,18 @@ impl UsageTables {
     pub(super) fn count(&self, record: &Record<'_>, time: i64) {
         let Some(grant) = record.grant else { return };
         // Names that do not exist would fill the table.
-        let mut namespace = record.namespace().filter(|_| record.status == 200);
-        let (hour, totals) = (time - time.rem_euclid(HOUR_MS), UsageTotals::of(record));
+        let namespace = record.namespace().filter(|_| record.status == 200);
+        self.add((&grant.name, grant.id), namespace, UsageTotals::of(record), time);
+    }
+
+    fn add(
+        &self,
+        (key, key_id): (&str, Option<KeyId>),
+        mut namespace: Option<&Name>,
+        totals: UsageTotals,
+        time: i64,
+    ) {
+        let hour = time - time.rem_euclid(HOUR_MS);
         let mut tables = self.tables.lock();
         if tables.back().is_none_or(|it| it.hour != hour || it.lines.len() >= MAX_LINES) {
             let number = tables.back().map_or(0, |it| it.number + 1);
@@ -138,14 +189,14 @@ impl UsageTables {
             }
         }
         let table = tables.back_mut().expect("there is one now");
-        let line = table.lines.entry((grant.id, namespace.cloned())).or_insert_with(|| UsageLine {
-            key: grant.name.clone(),
-            key_id: grant.id.map(|id| id.to_string()),
+        let line = table.lines.entry((key_id, namespace.cloned())).or_insert_with(|| UsageLine {
+            key: key.into(),
+            key_id: key_id.map(|id| id.to_string()),
             namespace: namespace.cloned(),
             totals: UsageTotals::default(),
         });
         line.totals.add(totals);
-        table.requests += 1;
+        table.changes += 1;
     }
 
     /// Saves all that was counted before the call.
@@ -155,7 +206,7 @@ impl UsageTables {
             let (unsaved, number, is_closed) = {
                 let tables = self.tables.lock();
                 let Some(oldest) = tables.front() else { break };
-                let is_saved = (oldest.number, oldest.requests) == (saved.number, saved.requests);
+                let is_saved = (oldest.number, oldest.changes) == (saved.number, saved.changes);
                 ((!is_saved).then(|| oldest.clone()), oldest.number, tables.len() > 1)
             };
             if let Some(table) = unsaved {
@@ -174,7 +225,7 @@ impl Saved {
     /// It swaps the object, since a plain PUT that lands late would undo later counts.
     async fn replace(&mut self, host: &Host, bucket: &Bucket, table: Table) -> io::Result<()> {
         let first_token = *self.first_token.get_or_insert_with(|| host.random());
-        let Table { hour, number, lines, requests } = table;
+        let Table { hour, number, lines, changes } = table;
         let key = paths::records(paths::USAGE, hour, first_token.wrapping_add(number));
         if number != self.number {
             *self = Self { first_token: self.first_token, number, ..Self::default() };
@@ -189,7 +240,7 @@ impl Saved {
             Swapped::NotSaved => return Err(io::Error::other("an earlier attempt landed late")),
             Swapped::Unknown(error) => return Err(io::Error::other(error)),
         }
-        (self.requests, self.is_in_doubt) = (requests, false);
+        (self.changes, self.is_in_doubt) = (changes, false);
         Ok(())
     }
 }
@@ -199,7 +250,7 @@ mod tests {
     use super::super::record::Occasion;
     use super::*;
     use crate::endpoint::{Endpoint, Operation};
-    use crate::keys::{Access, Grant, Scope};
+    use crate::keys::{Access, Scope};
 
     #[test]
     fn no_request_is_forgotten_however_many_tables_are_unsaved() {

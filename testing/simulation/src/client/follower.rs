@@ -64,6 +64,7 @@ async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16
     let (request, options) = api::parse_query(body.to_string().as_bytes()).expect("it is valid");
     let arrived = host.now();
     let call = Call {
+        payer: None,
         name,
         arrived,
         deadline: arrived + QUERY_LIMIT,

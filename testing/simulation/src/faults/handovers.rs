@@ -99,6 +99,7 @@ impl Strike {
         computer.host().detach(async move {
             let arrived = host.now();
             let call = Call {
+                payer: None,
                 name,
                 arrived,
                 deadline: arrived + MAX_WAIT,

@@ -75,6 +75,7 @@ fn the_openings_of_one_key_do_not_hold_up_those_of_another() {
             let (fleet, host) = (&client.fleet, client.fleet.computer(0).unwrap().host());
             let open = |tenant, name: &str| {
                 let call = freshet_namespace::Call {
+                    payer: None,
                     name: name.to_owned().try_into().unwrap(),
                     arrived: host.now(),
                     ticket: None,

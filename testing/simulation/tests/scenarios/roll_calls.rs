@@ -168,6 +168,7 @@ fn an_owner_that_has_not_heard_of_its_handovers_swap_stops_once_its_successor_se
         let (node, host) =
             (fleet.node(successor).unwrap(), fleet.computer(successor).unwrap().host());
         let call = Call {
+            payer: None,
             name: Name::new(NAME).unwrap(),
             arrived: host.now(),
             deadline: host.now() + ms(5_000),
@@ -224,6 +225,7 @@ fn a_query_that_is_restarted_waits_for_no_second_proof() {
             let (query, _) = freshet_api::parse_query(br#"{"top_k": 3}"#).unwrap();
             let runs = host.clone().spawn(async move {
                 let call = Call {
+                    payer: None,
                     name: Name::new(NAME).unwrap(),
                     arrived: host.now(),
                     presence: None,
@@ -265,6 +267,7 @@ fn a_followers_query_that_is_restarted_asks_no_second_question_but_a_later_query
                     host.sleep(ms(1)).await;
                     let began = host.now();
                     let call = Call {
+                        payer: None,
                         name: name.clone(),
                         arrived,
                         presence: None,

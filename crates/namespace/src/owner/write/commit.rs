@@ -26,6 +26,7 @@ use tokio::sync::{MutexGuard, OwnedRwLockReadGuard, mpsc};
 use super::queue::Reply;
 use super::sequencer::Draft;
 use super::store::store;
+use crate::call::Payer;
 use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
 use crate::owner::fence::{PROOF_LIMIT, Saved};
@@ -40,10 +41,14 @@ const _: () = assert!(MAX_ENTRIES_IN_FLIGHT as u64 + 2 <= LOOKAHEAD_SLOTS);
 
 pub(super) type Replies = Vec<(Reply, Result<WriteOutcome, Error>)>;
 
+/// Who pays for how many of an entry's logical bytes.
+pub(super) type Charges = Vec<(Arc<dyn Payer>, u64)>;
+
 /// Replies, and the entry that they wait for.
 pub(super) struct Commit {
     append: Option<Task<Result<Committed, Error>>>,
     replies: Replies,
+    charges: Charges,
     _unsettled: OwnedRwLockReadGuard<()>,
 }
 
@@ -54,13 +59,14 @@ impl Commit {
         collector: &Arc<Collector>,
         draft: Option<Draft>,
         replies: Replies,
+        charges: Charges,
         unsettled: OwnedRwLockReadGuard<()>,
     ) -> Self {
         let append = draft.map(|draft| {
             let append = tenure.share().scope(append(tenure.clone(), collector.clone(), draft));
             tenure.context.host.spawn(append)
         });
-        Self { append, replies, _unsettled: unsettled }
+        Self { append, replies, charges, _unsettled: unsettled }
     }
 
     pub fn has_entry(&self) -> bool {
@@ -89,6 +95,7 @@ pub(super) async fn run(
             tracing::warn!(namespace = %tenure.name, %error, "an entry was not committed");
         })?;
         tenure.charge_excess();
+        commit.charges.iter().for_each(|(payer, bytes)| payer.charge(*bytes));
         // The entry got in before any seal, which proves these replies fresh.
         for (reply, result) in commit.replies {
             let _ = reply.send(result);

@@ -17,7 +17,7 @@ use freshet_storage::receipts::{RequestHash, listed_id_bytes};
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
 
 use super::bind::bind;
-use super::commit::{Commit, Replies};
+use super::commit::{Charges, Commit, Replies};
 use super::lookups::too_many_lookups;
 use super::queue::{Content, MAX_WAITING_BATCHES, Queue, Reply, Submission, Target, Write};
 use super::resolve::{Resolution, Resolved};
@@ -51,6 +51,8 @@ pub(super) struct GroupCommit {
     has_inherited_receipts: bool,
     /// Stands for the table of receipts, and counts against the key that last added to it.
     receipt_memory: Reservation,
+    /// For the batches of the open group.
+    charges: Charges,
 }
 
 /// What a write would do.
@@ -188,7 +190,15 @@ impl GroupCommit {
         let unsettled = Arc::default();
         let receipt_memory = tenure.context.memory.reserve(Pool::Receipts, Tenant::NOBODY);
         let has_inherited_receipts = false;
-        Self { tenure, collector, sequencer, unsettled, has_inherited_receipts, receipt_memory }
+        Self {
+            tenure,
+            collector,
+            sequencer,
+            unsettled,
+            has_inherited_receipts,
+            receipt_memory,
+            charges: Charges::new(),
+        }
     }
 
     /// Brings the charge for the receipts up to date. None may be forgotten, so it cannot be refused.
@@ -428,6 +438,9 @@ impl GroupCommit {
         let time = (now, tenure.clock.age_at(now));
         let answer = self.sequencer.admit(candidate, &mut backlog, time, confirm);
         drop(backlog);
+        if let (Ok(outcome), Some(payer)) = (&answer, &submission.payer) {
+            self.charges.push((payer.clone(), outcome.logical_bytes));
+        }
         if id_bytes > 0 {
             self.charge_receipts();
         }
@@ -437,7 +450,7 @@ impl GroupCommit {
     /// Closes the group, and sends its entry if it has one.
     async fn close(&mut self, replies: Replies) -> Result<Commit, Error> {
         let unsettled = self.unsettled.clone().read_owned().await;
-        let Self { tenure, collector, sequencer, .. } = self;
+        let Self { tenure, collector, sequencer, charges, .. } = self;
         let unlogged = sequencer.take_unlogged_receipts();
         if !unlogged.is_empty() {
             Box::pin(save_receipts(tenure, collector, unlogged)).await?;
@@ -445,7 +458,7 @@ impl GroupCommit {
         let committed = tenure.replica.read(|state| state.end.slot)?;
         let time = (tenure.context.host.now(), tenure.context.host.wall_time());
         let draft = sequencer.close(committed, &mut tenure.backlog.lock(), time);
-        Ok(Commit::send(tenure, collector, draft, replies, unsettled))
+        Ok(Commit::send(tenure, collector, draft, replies, std::mem::take(charges), unsettled))
     }
 }
 

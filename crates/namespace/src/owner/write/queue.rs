@@ -14,6 +14,7 @@ use freshet_model::{Batch, Schema};
 use tokio::sync::{mpsc, oneshot};
 
 use super::lookups::{Fetched, Place};
+use crate::call::Payer;
 use crate::owner::digests::Earlier;
 use crate::put_budget::Hold;
 use crate::receipts::duplicates::Answer;
@@ -34,6 +35,7 @@ pub(super) struct Submission {
     pub presence: Option<Presence>,
     pub arrived: Instant,
     pub share: Share,
+    pub payer: Option<Arc<dyn Payer>>,
     pub ticket: Ticket,
 }
 

@@ -268,8 +268,11 @@ impl Writer {
         let issued = issued.into_iter().flatten().collect();
         // In its own task, so that a client hanging up cannot leave the head and the replica apart.
         let (done, finished) = oneshot::channel();
+        let (payer, bytes) = (call.payer.clone(), outcome.logical_bytes);
         context.host.detach(async move {
-            let _ = done.send(swap(paused, (change, identity), issued, &lost).await);
+            let swapped = swap(paused, (change, identity), issued, &lost).await;
+            payer.iter().filter(|_| swapped.is_ok()).for_each(|payer| payer.charge(bytes));
+            let _ = done.send(swapped);
         });
         let swapped = context.host.until(call.deadline, finished).await.ok().and_then(Result::ok);
         swapped.ok_or_else(unsettled)??;

@@ -123,6 +123,8 @@ impl Writer {
         if let Ok(Some(bound)) = &bound
             && bound.batch.schema.encryption.is_some()
         {
+            // Its conditions, patches and filters may read cached rows.
+            tenure.replica.check_lease(&tenure.encryption()?, call.deadline).await?;
             Box::pin(tenure.check_may_encrypt(&bound.batch.schema.encryption)).await?;
         }
         let answer = match bound {
@@ -352,6 +354,7 @@ impl Writer {
             presence: call.presence,
             arrived: call.arrived,
             share,
+            payer: call.payer.clone(),
             ticket: ticket.clone(),
         };
         let (reply, mut replied) = oneshot::channel();

@@ -91,7 +91,7 @@ impl SegmentTerms {
         reader: &Reader,
         window: &mut Window,
     ) -> Result<(), ReadError> {
-        let LiveSegment { segment, hidden } = live;
+        let LiveSegment { segment, hidden, .. } = live;
         let terms = match self {
             Self::Ready(_) => return Ok(()),
             Self::Waiting => match segment.text_index(query.attribute, &query.analysis, reader) {
