@@ -1,11 +1,9 @@
 # If the first backup after an upgrade leaves a namespace out, deleting that can stop its backups
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** broken promise
-- **Workaround:** Back up all namespaces just after the upgrade, before any is deleted or restored.
 - **Found by:** an independent tester of the fixes to backups and purges
-- **Test:** `a_backup_of_one_tenant_after_an_upgrade_leaves_the_others_free_to_delete` in `crates/freshet/tests/cluster/backup_succession.rs`, and `a_namespace_that_the_first_backup_after_an_upgrade_could_not_read_may_be_replaced` in `testing/simulation/tests/scenarios/backup_stores.rs`
-- **Left:** All of it. Such a backup exits with 1 and removes nothing, until the name is restored or its backups are erased.
+- **Test:** `an_archive_of_f7ab0146_is_restored_and_erased_from_but_not_added_to` in `crates/freshet/tests/cluster/backup_safety.rs`, and `deletions_and_restores_between_backups_of_some_tenants_stop_none` in `crates/freshet/tests/cluster/backup_succession.rs`
 
 ## How it showed
 
@@ -14,6 +12,15 @@ f7ab0146 had backed up two tenants, each by its own `--prefix`. After the upgrad
 ## Cause
 
 The fix of [damaged_image_lifts_guard_on_keep](damaged_image_lifts_guard_on_keep.md) lets only lines without an origin vouch for the cluster. A backup gave its own lines an origin and carried the others without, so none was left to vouch for those.
+
+## Fix
+
+An archive whose newest backup has lines of such a build is no longer added to. The first backup after the upgrade says so, and exits with 1, instead of working until some later deletion.
+It can still be restored, verified and erased from. No release wrote one.
+
+The plan was to delete `is_original` with that. But 78f40ed8 also writes a line without an origin, for a head that no build with `format-7` has claimed, and its archives must still be added to.
+So the rule stays for those lines, and the manual states it as a limit. It needs a namespace that has been idle since an unreleased build. Using the head's generation and the bucket's address instead was rejected:
+a cluster that is made anew at the same address could then remove the only backup.
 
 ## What failed
 

@@ -1,11 +1,9 @@
 # A restore between an upgrade and the first backup can stop that name's backups
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** broken promise
-- **Workaround:** Back up all namespaces just after the upgrade, before any is deleted or restored.
 - **Found by:** an independent tester of the fixes to backups and purges
-- **Test:** `the_original_cluster_may_restore_before_its_first_backup_after_an_upgrade` in `crates/freshet/tests/cluster/backup_succession.rs`
-- **Left:** All of it. Such a backup exits with 1 and removes nothing.
+- **Test:** `an_archive_of_f7ab0146_is_restored_and_erased_from_but_not_added_to` in `crates/freshet/tests/cluster/backup_safety.rs`, and `deletions_and_restores_between_backups_of_some_tenants_stop_none` in `crates/freshet/tests/cluster/backup_succession.rs`
 
 ## How it showed
 
@@ -14,6 +12,10 @@ f7ab0146 had taken the last backup. After the upgrade, a namespace was deleted a
 ## Cause
 
 Against a line without an origin, a head that had ever been restored into could be a drill's, even in a cluster that was shown to be the original.
+
+## Fix
+
+Such an archive [is no longer added to](prefix_backup_after_upgrade_stops_keep.md#fix).
 
 ## What failed
 

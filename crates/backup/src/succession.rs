@@ -8,8 +8,8 @@
 //! either the original has not been backed up since, or neither has changed. Only that cluster's first backup makes its
 //! deletions count.
 //!
-//! An earlier build's line does not say whose it is, and a new cluster's clients may delete a name too. So there a
-//! deletion counts only in a cluster that [is the original](is_original).
+//! A head that has not been claimed since before `format-7` has no origin, so its line does not say whose it is. A new
+//! cluster's clients may delete a name too. So there a deletion counts only in a cluster that [is the original](is_original).
 
 use freshet_bucket::Bucket;
 use freshet_model::{Error, Name, refuse};
@@ -23,6 +23,17 @@ use crate::image::{File, Image};
 use crate::inventory::{Folder, Inventory};
 
 const CONCURRENT_NAMESPACES: usize = 64;
+
+/// Refuses to add to an archive whose lines say nothing of their heads, as those of builds before `format-7` do.
+pub(crate) fn check_is_marked(previous: &Catalog) -> Result<(), Error> {
+    if previous.namespaces.values().any(|line| line.head.is_none()) {
+        refuse!(
+            "a build before `format-7` made backups here, which do not say what cluster they are of. They can \
+             still be restored, verified and erased from, but not added to: back up to a new place"
+        );
+    }
+    Ok(())
+}
 
 /// Whether the `previous` backup's lines without an origin are of the cluster in `source`. It shows that by having one
 /// of those very namespaces, and not from a restore. What cannot be read shows nothing.

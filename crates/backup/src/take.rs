@@ -36,7 +36,7 @@ use crate::pieces::{Pieces, checksum_bytes, with_checksum};
 use crate::placeholder;
 use crate::prune::{Pruned, prune, take_over};
 use crate::rekeying::{Rekey, TriedKeys, UnmatchedKeys, rekey};
-use crate::succession::{Succession, is_original};
+use crate::succession::{Succession, check_is_marked, is_original};
 use crate::transfer::{Original, Transfers};
 
 /// Of one file.
@@ -89,6 +89,7 @@ pub async fn take(
         let is_noted = note_location(source, &archive.bucket.location()).await.is_ok();
         let (inherited, mut history) = take_over(&lock).await?;
         let previous = &history.latest;
+        check_is_marked(previous)?;
         let (names, inventory) = futures::try_join!(
             list_names(source, selection, previous),
             inventory::list(&archive.bucket, previous.namespaces.keys(), &inherited.doomed)
