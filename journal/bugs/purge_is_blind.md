@@ -1,10 +1,9 @@
 # A purge is said to be done beside copies that Freshet cannot see
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent reader of the documents
-- **Test:** `no_restart_lets_an_erasure_be_certified_once_old_versions_have_been_seen`, `no_erasure_is_certified_beside_versions_that_no_purge_has_met`, `no_erasure_is_certified_beside_versions_that_were_kept_while_nobody_wrote` and `azure_keeps_versions_once_it_says_that_a_deletion_was_not_permanent` in `crates/freshet/tests/cluster/other_stores.rs`
-- **Left:** A purge cannot see a stopped node's disk, or Google's soft delete. On Google it also misses versioning that was on only between one start of the nodes and the next. Elsewhere it can miss versioning under which no node ran for two seconds. `erase` cannot name plain copies outside its prefix. `no_erasure_is_certified_beside_versions_that_google_has_not_named` is expected to fail.
+- **Test:** `no_restart_lets_an_erasure_be_certified_once_old_versions_have_been_seen`, `no_erasure_is_certified_beside_versions_that_no_purge_has_met`, `no_erasure_is_certified_beside_versions_that_were_kept_while_nobody_wrote`, `no_erasure_is_certified_beside_versions_that_google_has_not_named` and `azure_keeps_versions_once_it_says_that_a_deletion_was_not_permanent` in `crates/freshet/tests/cluster/other_stores.rs`
 
 ## How it showed
 
@@ -21,6 +20,11 @@ A node that meets them leaves the empty object `kept-versions`, at once, and in 
 Azure's soft delete counts too, since the reply to a deletion tells of it. That was tested against a forged reply, and not against Azure.
 
 Google's replies show neither. Its versioning would take a read after each swap to notice. Its soft delete takes the right to list deleted objects or to read the bucket's settings, which the documented policy does not give, and which the client library has no call for.
+
+So on Google no purge is called done unless the nodes have `--soft-delete-is-off`. Soft delete is on there by default, so the old default certified what was usually false.
+The flag is the nodes' and not the store's, since a store that is said to keep versions gets the lasting note, which would outlive the flag.
+
+What no request can show stays an assumption in the manual: a stopped node's disk, versioning that no node met, and copies outside the prefix.
 
 ## What it costs
 

@@ -24,6 +24,9 @@ pub struct Settings {
     pub grace: Duration,
     /// Deleted rows leave the bucket within this time, or sooner in a namespace that asks for that.
     pub purge_within: Duration,
+    /// The operator says that a bucket on Google keeps no deleted object. No reply shows that, and by default it keeps them
+    /// for a week. So without this no purge there is called done. See journal/bugs/purge_is_blind.md.
+    pub soft_delete_is_off: bool,
     /// For how long a namespace's past is kept, unless it has a time of its own. That lets any write be undone.
     /// It is off because deleted rows then stay for that much longer, and the whole log is stored meanwhile.
     /// Turn it on where mistakes cost more than that. See journal/restore-points.md.
@@ -74,6 +77,7 @@ impl Default for Settings {
             read_memory_bytes: u64::MAX,
             grace: Duration::from_secs(30),
             purge_within: Duration::from_secs(24 * 3600),
+            soft_delete_is_off: false,
             retention: None,
             idle_release: Duration::from_secs(900),
             max_open_namespaces: 8192,

@@ -11,7 +11,6 @@ use freshet_model::{Error, Name, NamePage};
 use freshet_ownership::Namespaces;
 use freshet_storage::backup_notes;
 use freshet_storage::list::Wanted;
-use freshet_storage::retention::kept_versions;
 
 use crate::claims::SavedClaims;
 use crate::keys::{Access, Grant, may_begin_a_name};
@@ -48,7 +47,7 @@ pub(crate) async fn answer(
     let _memory = reserve(namespaces, grant, request.limit).await?;
     let page = find(namespaces, grant, &request, with_deleted).await?;
     let mut overviews = namespaces.overviews(&page.names).await?;
-    if with_deleted && kept_versions::may_remain(&namespaces.context().bucket).await? {
+    if with_deleted && namespaces.context().may_keep_deleted().await? {
         overviews.iter_mut().flatten().for_each(|overview| overview.purged_at = None);
     }
     Ok(Reply::ok(api::render_overviews(&page, &overviews)))

@@ -65,6 +65,10 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_PURGE_WITHIN", value_name = "DURATION", value_parser = units::lease)]
     #[arg(default_value = units::duration_text(Settings::default().purge_within))]
     purge_within: Duration,
+    /// The bucket is on Google, has soft delete turned off, and holds no deleted object or old version. Nodes cannot
+    /// see that, so without this they call no purge done there.
+    #[arg(long, env = "FRESHET_SOFT_DELETE_IS_OFF")]
+    soft_delete_is_off: bool,
     /// How long each namespace's past is kept, so that a copy can be taken as of any time in it. Deleted rows
     /// then stay for that much longer. Without it, only a namespace's deletion can be undone, for 15 minutes.
     #[arg(long, env = "FRESHET_RETENTION", value_name = "DURATION", value_parser = units::lease)]
@@ -240,6 +244,7 @@ impl NodeArguments {
             read_memory_bytes: budget.read_bytes,
             grace: self.grace,
             purge_within: self.purge_within,
+            soft_delete_is_off: self.soft_delete_is_off,
             retention: self.retention,
             idle_release: self.idle_release,
             drain_limit: self.drain_limit,

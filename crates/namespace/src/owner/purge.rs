@@ -5,7 +5,6 @@ use freshet_host::Instant;
 use freshet_model::{Error, Overview, PurgeChange, PurgeStatus, refuse};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::{Aspect, Head};
-use freshet_storage::retention::kept_versions;
 use freshet_storage::retention::purging::wait_ms;
 
 use crate::failure::Failure;
@@ -15,7 +14,8 @@ use crate::state::State;
 
 const KEEPS_VERSIONS: &str = "no purge is running, but deleted rows remain in the old versions that \
     the bucket keeps: let those expire, or turn versioning off, delete them, restart the nodes \
-    and delete the object `kept-versions`";
+    and delete the object `kept-versions`. On Google, also turn soft delete off, and say so with \
+    --soft-delete-is-off";
 
 /// Refuses a time that is over the operator's, or that sweeps could not keep to for a namespace that
 /// nobody owns.
@@ -65,7 +65,7 @@ pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeSt
 
 /// Whether the bucket keeps what a purge deletes.
 pub(crate) async fn can_never_finish(tenure: &Tenure) -> Result<bool, Error> {
-    kept_versions::may_remain(&tenure.context.bucket).await
+    tenure.context.may_keep_deleted().await
 }
 
 /// How purging stands after a change of it has been answered.
