@@ -55,6 +55,7 @@ The testers and reviewers that these pages mention were language models.
 - [Restore points, undo and legal holds](restore-points.md)
 - [Backups](backups.md)
 - [Customer-managed keys](customer-keys.md)
+- [A lease on a customer's key](key-leases.md)
 
 ## Vector search and recall
 
@@ -132,6 +133,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Damaged key files, and who else is on loopback](access.md)
 - [Listing, revoking and limiting keys](key-lifecycle.md)
 - [One record for each request: the audit log, usage and slow queries](request-records.md)
+- [Usage is counted at the commit, and each row's size is stored](usage-at-the-commit.md)
 - [Proof of erasure, and sizes in the list call](erasure.md)
 - [Leads about undoing, purges and backups](leads-of-undo-and-backups.md)
 - [Leads about keys, tenants and the audit log](leads-of-keys.md)

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** security
-- **Test:** `a_revocation_is_noticed_though_the_canary_is_under_another_version_of_the_key` in `crates/freshet/tests/cluster/customer_keys.rs`
+- **Test:** `a_revocation_is_noticed_though_other_objects_are_under_another_version_of_the_key` in `crates/freshet/tests/cluster/customer_keys.rs`
 
 ## How it showed
 

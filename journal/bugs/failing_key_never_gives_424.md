@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** lost service
 - **Found by:** an independent tester of access
-- **Test:** `a_namespace_whose_key_the_store_refuses_with_a_503_gets_a_424_and_can_be_deleted` in `crates/freshet/tests/cluster/customer_keys.rs`
+- **Test:** `a_namespace_whose_key_the_store_refuses_with_a_503_gets_a_503_and_can_be_deleted` in `crates/freshet/tests/cluster/customer_keys.rs`
 
 ## How it showed
 

@@ -1,10 +1,9 @@
 # A disabled version of a key is missed if its reads hang, and blocks deletion if they get a 5xx
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** security
 - **Found by:** an independent tester of keys
-- **Test:** `a_disabled_version_of_a_key_is_noticed_though_the_store_answers_with_a_503`, `a_disabled_version_of_a_key_is_noticed_though_each_503_is_slow` and `a_namespace_can_be_deleted_while_a_version_of_its_key_fails` in `crates/freshet/tests/cluster/customer_keys.rs`
-- **Left:** A version whose reads hang is still missed, so its cached rows are served. While the store answers with a 5xx, the namespace gets 503s for 424s, and cannot be deleted. `a_namespace_can_be_deleted_while_a_version_of_its_key_fails` is expected to fail, and so are `rows_are_not_served_after_a_minute_if_their_reads_hang` and three more in `testing/simulation/tests/scenarios/failing_versions.rs`.
+- **Test:** `rows_are_not_served_after_a_minute_if_their_reads_hang` and `the_namespace_can_be_deleted_and_its_name_used_again` in `testing/simulation/tests/scenarios/failing_versions.rs`
 
 ## How it showed
 
@@ -15,6 +14,11 @@ Rows were still served 100 s after the version was disabled. The store was a moc
 The rule for failures of any kind covered only the canary, which was [under another version](canary_has_another_key_version.md).
 
 ## Fix
+
+Cached rows are served only under [a lease](../key-leases.md), so reads that hang or fail end in a 503, and nothing needs to be told apart.
+A namespace that is open can be deleted meanwhile. One that is not cannot be opened until the store answers, which the manual states as a limit.
+
+## The first fix
 
 An object counts as refused if eight reads of it fail in a row, half a second apart, while the store answers a read beside each. The node then drops the namespace.
 Two failures are enough if they take five seconds. Its requests fail as in an outage, and not with a 424.

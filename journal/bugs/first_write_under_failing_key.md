@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** broken promise
 - **Found by:** an independent tester of keys
-- **Test:** `a_first_write_gets_a_424_if_only_its_key_fails_and_a_503_if_plain_writes_fail_too` in `crates/freshet/tests/cluster/refused_keys.rs`
+- **Test:** `a_first_write_gets_a_424_only_if_the_store_refuses_its_key` in `crates/freshet/tests/cluster/refused_keys.rs`
 
 ## How it showed
 

@@ -1,11 +1,9 @@
 # A canary under a disabled version of a key shuts the key's newer namespaces
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
-- **Workaround:** Keep the old versions.
 - **Found by:** an independent tester of keys
-- **Test:** `a_canary_under_a_disabled_version_does_not_shut_a_newer_namespace_for_good` in `crates/freshet/tests/cluster/refused_keys.rs`
-- **Left:** All of it. Nothing is lost.
+- **Test:** `a_disabled_version_does_not_shut_a_namespace_that_has_nothing_under_it` in `crates/freshet/tests/cluster/refused_keys.rs`
 
 ## How it showed
 
@@ -15,6 +13,10 @@ a 424 after 75 s.
 ## Cause
 
 The canary stayed under version 1. A write to a shut namespace failed before it would have rewritten the canary.
+
+## Fix
+
+Each namespace is judged by its own objects alone, under [a lease](../key-leases.md).
 
 ## What failed
 

@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use freshet_bucket::Bucket;
 use freshet_model::{CustomerKey, Encryption, Error, refuse};
-use freshet_storage::canary;
+use freshet_storage::key_trial;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -77,8 +77,8 @@ impl TriedKeys {
     ) -> Result<Bucket, Error> {
         let encrypting = bucket.encrypting(encryption)?;
         let Some(key) = encryption.clone() else { return Ok(encrypting) };
-        let (id, bucket) = (canary::fingerprint(&key), bucket.clone());
-        let trial = async move { canary::try_key(&bucket, &key, true).await }.boxed().shared();
+        let (id, bucket) = (key_trial::fingerprint(&key), bucket.clone());
+        let trial = async move { key_trial::try_key(&bucket, &key).await }.boxed().shared();
         let trial = self.0.lock().entry(id).or_insert(trial).clone();
         let outcome = trial.await;
         if let Err(Error::Unavailable(_)) = outcome {

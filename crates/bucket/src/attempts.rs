@@ -56,11 +56,6 @@ impl Unreachable {
     pub fn new(reason: String) -> Self {
         Self { reason, is_key_refused: false }
     }
-
-    /// For a key that counts as refused, though the store has not said so.
-    pub fn under_failing_key() -> Self {
-        Self { reason: "the store keeps failing to read under it".into(), is_key_refused: true }
-    }
 }
 
 /// Calls that are alike in cost and urgency.

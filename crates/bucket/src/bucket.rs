@@ -22,7 +22,6 @@ use crate::queue::{Cost, MIN_READ_BYTES, Permit, Priority, Queue};
 use crate::rewrites::RecentSwaps;
 use crate::sparing::Room;
 use crate::store::KEYS_PER_REQUEST;
-use crate::withheld::{self, RefusedPrefixes};
 use crate::{Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag, Trial};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
@@ -101,7 +100,6 @@ pub struct Bucket {
     relays: Arc<Semaphore>,
     pub(crate) doubt: Doubt,
     pub(crate) recent_swaps: Arc<Mutex<RecentSwaps>>,
-    refused_prefixes: Arc<RefusedPrefixes>,
 }
 
 impl Bucket {
@@ -132,7 +130,6 @@ impl Bucket {
             relays: Arc::new(Semaphore::new(MAX_RELAYED_COPIES)),
             doubt: Doubt::default(),
             recent_swaps,
-            refused_prefixes: Arc::default(),
         }
     }
 
@@ -217,29 +214,6 @@ impl Bucket {
         Ok(Self { store: self.store.encrypting(key).ok_or_else(refusal)?, ..self.clone() })
     }
 
-    /// From now on, objects under just these `prefixes` may be under a key that the store fails to read with.
-    pub fn expect_refusals(&self, prefixes: impl IntoIterator<Item = String>) {
-        self.refused_prefixes.replace(prefixes);
-    }
-
-    /// Fails if `key` is under such a prefix, and is withheld.
-    async fn check_not_withheld(&self, key: &str) -> Result<(), Unreachable> {
-        if self.refused_prefixes.cover(key) && self.is_withheld(key).boxed().await? {
-            return Err(Unreachable::under_failing_key());
-        }
-        Ok(())
-    }
-
-    /// Whether the store lists `key`, and keeps failing to give it out.
-    async fn is_withheld(&self, key: &str) -> Result<bool, Unreachable> {
-        for _ in 0..withheld::TRIES {
-            if self.once(self.store.get(key, Some(0..1))).await.is_ok() {
-                return Ok(false);
-            }
-        }
-        Ok(self.list(key, None, 1).await?.iter().any(|it| it.key == key))
-    }
-
     /// See [`Store::location`].
     pub fn location(&self) -> String {
         self.store.location()
@@ -272,7 +246,6 @@ impl Bucket {
         key: &str,
         progress: &Progress,
     ) -> Result<Option<Object>, Unreachable> {
-        self.check_not_withheld(key).await?;
         let Some(run) = &self.run else {
             let attempt = || self.store.get_watched(key, None, progress);
             return self.call(&self.kinds.get, progress, attempt).await;
@@ -346,7 +319,6 @@ impl Bucket {
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
-        self.check_not_withheld(key).await?;
         // A replay peeks at each slot's mirror. A small node has few places for ranges, since their bodies can be large.
         if self.run.is_some() && (1..=MIN_READ_BYTES).contains(&range.end) {
             let (kind, progress) = (&self.kinds.replay, &Progress::default());

@@ -16,7 +16,7 @@ use http::header::InvalidHeaderValue;
 use http::{HeaderMap, HeaderValue, StatusCode};
 
 /// Holds a tiny object under each customer's key that has been used.
-pub const CANARIES: &str = "canaries/";
+pub const KEY_TRIALS: &str = "canaries/";
 /// Holds the namespaces' objects, which may be under customers' keys.
 pub const NAMESPACES: &str = "namespaces/";
 

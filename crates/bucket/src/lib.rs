@@ -32,13 +32,12 @@ mod trial;
 mod uncommitted;
 mod upload_note;
 mod window;
-mod withheld;
 
 pub use attempts::Unreachable;
 pub use bucket::{Bucket, LARGE_PUT_BYTES, PART_BYTES};
 pub use cloud::{BadSettings, CloudStore, may_be_hidden};
 pub use doubt::Doubt;
-pub use encryption::{CANARIES, NAMESPACES};
+pub use encryption::{KEY_TRIALS, NAMESPACES};
 pub use folder_store::{FolderStore, is_partial_file};
 pub use genuine::test_body;
 pub use health::Health;

@@ -10,7 +10,7 @@ use freshet_host::{Host, Instant};
 use freshet_model::{Error, refuse};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::receipts::bundles::Bundles;
-use freshet_storage::retention::kept_versions::VersionWatch;
+use freshet_storage::retention::kept_versions::{self, VersionWatch};
 use freshet_storage::verify::scrub::Scrubber;
 
 use crate::Settings;
@@ -103,6 +103,7 @@ impl Context {
             keys: CustomerKeys::new(
                 host.clone(),
                 bucket.clone(),
+                cluster.clone(),
                 3 * audit_interval(&settings).max(KEY_CHECK_INTERVAL),
             ),
             scrubber: Scrubber::new(host.clone(), bucket.clone()),
@@ -143,6 +144,13 @@ impl Context {
     /// How much of one namespace this node can serve warm.
     pub(crate) fn capacity(&self) -> Capacity {
         Capacity::of(self.cache.load(), self.settings.part_limit_bytes)
+    }
+
+    /// Whether the bucket may keep what a purge deletes.
+    pub async fn may_keep_deleted(&self) -> Result<bool, Error> {
+        let is_unseen =
+            !self.settings.soft_delete_is_off && self.bucket.location().starts_with("gs://");
+        Ok(kept_versions::may_remain(&self.bucket).await? || is_unseen)
     }
 
     /// The sum of the namespaces' backlogs.

@@ -1,221 +1,203 @@
-//! The customers' keys of whatever this node holds, and whether the store still accepts each.
+//! Leases on the rows that this node holds under customers' keys.
 //!
-//! Revoking a key stops the store from serving its objects, but caches would go on answering. So each key has a tiny
-//! *canary* object, which is read before a namespace is opened, and then every few seconds for as long as anything of
-//! one may be here. A key's versions can be disabled one by one, and the canary is under only one of them. So the objects
-//! of the namespaces in use are tried too.
+//! Revoking a key stops the store from serving its objects, but caches would go on answering. So a namespace's cached
+//! rows are served only under a *lease*, which lasts for under a minute from a successful read of each of its objects.
+//! Each is read, since a key's versions can be disabled one by one. A request that finds no lease reads them first.
+//!
+//! Nothing is inferred from failures. Only the store's refusal of the key gives a 424, and a store that is slow or
+//! failing lets the lease run out, which costs time or a 503.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_bucket::{Bucket, Unreachable};
-use freshet_cluster::LastPause;
+use freshet_bucket::Bucket;
+use freshet_cluster::Cluster;
 use freshet_host::{Host, Instant};
 use freshet_model::{CustomerKey, Encryption, Error, Name};
-use freshet_storage::{canary, paths};
+use freshet_search::SegmentInfo;
+use freshet_storage::errors::unreachable;
+use freshet_storage::{key_trial, paths};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Mutex as AsyncMutex, Notify};
 
-/// How often each key is tried.
+/// How often leases are renewed ahead of requests, and revocations are looked for.
 pub const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// How often the objects of a namespace in use are. That takes a read for each.
-const OBJECT_CHECK_INTERVAL: Duration = Duration::from_secs(35);
-/// A key counts as refused once its canary has failed in any way for so long, while the store has answered other reads.
-const MAX_TIME_IN_DOUBT: Duration = Duration::from_secs(30);
+/// The rest of the minute is for the search.
+const LEASE: Duration = Duration::from_secs(55);
+/// An object is read again once its last read is so old.
+const RENEW_AFTER: Duration = Duration::from_secs(30);
+const _: () = assert!(RENEW_AFTER.as_secs() + 2 * KEY_CHECK_INTERVAL.as_secs() < LEASE.as_secs());
+/// For one namespace.
+const CONCURRENT_READS: usize = 64;
 
 /// One for each node.
 pub struct CustomerKeys {
     host: Host,
     bucket: Bucket,
+    cluster: Cluster,
     /// How long after a namespace was last noted something of it may still be cached.
     memory: Duration,
-    known: Mutex<BTreeMap<Arc<CustomerKey>, Known>>,
+    held: Mutex<BTreeMap<Name, Held>>,
+    /// When the store last took a trial write under each key, unless it has refused the key since.
+    tried: Mutex<BTreeMap<Arc<CustomerKey>, Instant>>,
     first_noted: Notify,
 }
 
-#[derive(Default)]
-struct Known {
-    namespaces: BTreeMap<Name, Held>,
-    /// When the store last accepted it, unless it has refused it since.
-    accepted_at: Option<Instant>,
-    /// Whether that has included a write.
-    can_write: bool,
-    /// Since when its canary alone has failed.
-    in_doubt_since: Option<Instant>,
-    /// Whether that has lasted for [`MAX_TIME_IN_DOUBT`].
-    has_failed: bool,
+/// A namespace that is open or cached here.
+struct Held {
+    key: Arc<CustomerKey>,
+    noted_at: Instant,
+    /// One of its objects, by which a revocation shows even while it is idle.
+    sample: Option<String>,
+    /// When the oldest of the reads that its lease rests on was sent.
+    leased_at: Option<Instant>,
+    /// When the last successful read of each object was sent. Whoever renews the lease holds this.
+    reads: Arc<AsyncMutex<BTreeMap<String, Instant>>>,
 }
 
-/// A namespace under a key.
-struct Held {
-    noted_at: Instant,
-    /// Those that it has used since they were last tried, which was at `tried_at`.
-    objects: Vec<String>,
-    tried_at: Instant,
-}
+/// For each key, its namespaces on this node, each with one of its objects if any is known.
+pub type KeysInUse = BTreeMap<Arc<CustomerKey>, Vec<(Name, Option<String>)>>;
 
 impl CustomerKeys {
-    pub(crate) fn new(host: Host, bucket: Bucket, memory: Duration) -> Self {
-        Self { host, bucket, memory, known: Mutex::default(), first_noted: Notify::new() }
+    pub(crate) fn new(host: Host, bucket: Bucket, cluster: Cluster, memory: Duration) -> Self {
+        let (held, tried, first_noted) = Default::default();
+        Self { host, bucket, cluster, memory, held, tried, first_noted }
     }
 
-    /// Notes that a namespace is open or cached here.
-    pub fn note(&self, name: &Name, encryption: &Encryption) {
-        if let Some(key) = encryption {
-            let mut known = self.known.lock();
-            let (known, now) = (known.entry(key.clone()).or_default(), self.host.now());
-            let new = || Held { noted_at: now, objects: Vec::new(), tried_at: now };
-            known.namespaces.entry(name.clone()).or_insert_with(new).noted_at = now;
+    /// Notes that a namespace is open here, or that these `segments` of it may be cached.
+    pub fn note<'a>(
+        &self,
+        name: &Name,
+        key: &Encryption,
+        segments: impl IntoIterator<Item = &'a SegmentInfo>,
+    ) {
+        if let Some(key) = key {
+            let sample = segments.into_iter().next().map(|info| paths::segment(name, info));
+            self.hold(name, key, |held| held.sample = sample);
+        }
+    }
+
+    fn hold<T>(&self, name: &Name, key: &Arc<CustomerKey>, then: impl FnOnce(&mut Held) -> T) -> T {
+        let (mut all, noted_at) = (self.held.lock(), self.host.now());
+        if all.get(name).is_none_or(|held| held.key != *key) {
+            let (key, reads) = (key.clone(), Arc::default());
+            all.insert(name.clone(), Held { key, noted_at, sample: None, leased_at: None, reads });
             self.first_noted.notify_one();
         }
+        let held = all.get_mut(name).expect("it is there now");
+        held.noted_at = noted_at;
+        then(held)
     }
 
-    /// The same, and that it answers from these `objects`.
-    pub fn note_use(&self, name: &Name, key: &Encryption, objects: impl Iterator<Item = String>) {
-        self.note(name, key);
-        let Some(key) = key else { return };
-        if let Some(held) =
-            self.known.lock().get_mut(key).and_then(|it| it.namespaces.get_mut(name))
-        {
-            held.objects = objects.collect();
-        }
+    /// A process that stood still may have done so with its clock, so no read from before that counts.
+    fn is_within(&self, period: Duration, since: Instant) -> bool {
+        self.host.now() < since + period && !self.cluster.last_pause().has_held(since)
     }
 
-    /// Takes the objects that are due to be tried, each with its key and its namespace.
-    pub fn take_due_objects(&self) -> Vec<(Arc<CustomerKey>, Name, String)> {
-        let (mut due, now) = (Vec::new(), self.host.now());
-        for (key, known) in self.known.lock().iter_mut() {
-            for (name, held) in &mut known.namespaces {
-                if now >= held.tried_at + OBJECT_CHECK_INTERVAL && !held.objects.is_empty() {
-                    held.tried_at = now;
-                    due.extend(held.objects.drain(..).map(|it| (key.clone(), name.clone(), it)));
-                }
-            }
-        }
-        due
+    pub(crate) fn has_lease(&self, name: &Name, key: &Arc<CustomerKey>) -> bool {
+        let leased_at =
+            self.held.lock().get(name).filter(|it| it.key == *key).map(|it| it.leased_at);
+        leased_at.flatten().is_some_and(|since| self.is_within(LEASE, since))
     }
 
-    /// Whether the store has accepted `key` since this node last stood still, and tried nothing.
-    pub(crate) fn is_accepted_since(&self, key: &CustomerKey, pause: LastPause) -> bool {
-        self.known
-            .lock()
-            .get(key)
-            .and_then(|it| it.accepted_at)
-            .is_some_and(|at| !pause.has_held(at))
-    }
-
-    /// Notes the namespace, and fails unless the store has lately let this node read under its key.
-    pub(crate) async fn check_readable(&self, name: &Name, key: &Encryption) -> Result<(), Error> {
-        self.check(name, key, false).await
-    }
-
-    /// The same for writing. A write that the store refuses half way is of unknown outcome, and this spares it that.
-    pub(crate) async fn check_writable(&self, name: &Name, key: &Encryption) -> Result<(), Error> {
-        self.check(name, key, true).await
-    }
-
-    async fn check(&self, name: &Name, encryption: &Encryption, writes: bool) -> Result<(), Error> {
-        let Some(key) = encryption else { return Ok(()) };
-        let is_vouched_for = |known: &Known| {
-            known.accepted_at.is_some_and(|at| self.host.now() < at + 2 * KEY_CHECK_INTERVAL)
-                && (known.can_write || !writes)
+    /// Reads those of the namespace's `objects` that have not been read lately, and so extends its lease. They are
+    /// all that it has now. Any that it gets later were written, or are read, after this began.
+    pub async fn renew(
+        &self,
+        name: &Name,
+        key: &Arc<CustomerKey>,
+        mut objects: Vec<String>,
+    ) -> Result<(), Error> {
+        let (began, sample) = (self.host.now(), objects.first().cloned());
+        let reads = self.hold(name, key, |held| {
+            held.sample = sample;
+            held.reads.clone()
+        });
+        let mut reads = reads.lock().await;
+        objects.sort_unstable();
+        reads.retain(|object, sent| {
+            self.is_within(RENEW_AFTER, *sent) && objects.binary_search(object).is_ok()
+        });
+        objects.retain(|object| !reads.contains_key(object));
+        let read = |object: String| async move {
+            let sent = self.host.now();
+            // One that has gone was replaced by newer objects.
+            self.probe(key, &object).await.map(|_| (object, sent))
         };
-        let is_known = self.known.lock().get(key).is_some_and(is_vouched_for);
-        // Its retries would outlast a request. The periodic check notices when it is back.
-        let has_failed = self.known.lock().get(key).is_some_and(|it| it.has_failed);
-        // A client can make up any number of keys to write under, which must not all be watched.
-        if !writes {
-            self.note(name, encryption);
+        let mut outcomes = stream::iter(objects).map(read).buffer_unordered(CONCURRENT_READS);
+        while let Some(outcome) = outcomes.next().await {
+            let (object, sent) = outcome.inspect_err(|error| {
+                if matches!(error, Error::KeyRefused(_)) {
+                    self.end_lease(name);
+                }
+            })?;
+            reads.insert(object, sent);
         }
-        match (is_known, has_failed) {
-            (true, _) => {}
-            (false, true) => return Err(failing_key()),
-            (false, false) => Box::pin(self.try_key(key, writes)).await?,
+        let oldest = reads.values().copied().fold(began, Instant::min);
+        self.hold(name, key, |held| held.leased_at = Some(oldest));
+        Ok(())
+    }
+
+    /// Has the next request or renewal read all of the namespace's objects again.
+    pub fn end_lease(&self, name: &Name) {
+        if let Some(held) = self.held.lock().get_mut(name) {
+            (held.leased_at, held.reads) = (None, Arc::default());
         }
-        self.note(name, encryption);
+    }
+
+    /// Reads a byte of an `object` that is under `key`. False if there is no such object.
+    pub async fn probe(&self, key: &CustomerKey, object: &str) -> Result<bool, Error> {
+        let read = self.bucket.get_range(object, 0..1).await;
+        if read.as_ref().is_err_and(|error| error.is_key_refused) {
+            self.note_refusal(key);
+        }
+        Ok(read.map_err(unreachable)?.is_some())
+    }
+
+    /// Fails unless the store takes writes under `key`. A write that it refuses half way is of unknown outcome, and
+    /// this spares it that. While the namespace has a lease, which shows that the key still works, any earlier trial serves.
+    pub(crate) async fn check_writable(
+        &self,
+        name: &Name,
+        key: &Arc<CustomerKey>,
+    ) -> Result<(), Error> {
+        let tried_at = self.tried.lock().get(key).copied();
+        match tried_at {
+            Some(at) if self.is_within(KEY_CHECK_INTERVAL, at) || self.has_lease(name, key) => {}
+            _ => self.try_writing(key).await?,
+        }
+        // Only now, since a client can make up any number of keys, which must not all be watched.
+        self.hold(name, key, |_| ());
         Ok(())
     }
 
     /// Asks the store now.
-    pub async fn try_key(&self, key: &Arc<CustomerKey>, writes: bool) -> Result<(), Error> {
+    pub async fn try_writing(&self, key: &Arc<CustomerKey>) -> Result<(), Error> {
         let sent = self.host.now();
-        let tried = canary::try_key(&self.bucket, key, writes).await;
-        match tried {
-            Ok(()) => {
-                let mut all = self.known.lock();
-                let known = all.entry(key.clone()).or_default();
-                (known.accepted_at, known.can_write) = (Some(sent), known.can_write || writes);
-                (known.in_doubt_since, known.has_failed) = (None, false);
-            }
-            Err(Error::KeyRefused(_)) => self.note_refusal(key),
-            Err(_) if !writes && self.is_long_in_doubt(key, sent).await => {
-                self.note_refusal(key);
-                return Err(failing_key());
-            }
-            Err(_) if writes && self.fails_writes_alone(key, sent).await => {
-                return Err(Error::KeyRefused("the store keeps failing to use it".into()));
-            }
-            Err(_) => {}
-        }
-        tried
+        key_trial::try_key(&self.bucket, key).await.inspect_err(|_| self.note_refusal(key))?;
+        self.tried.lock().insert(key.clone(), sent);
+        Ok(())
     }
 
-    /// Whether writes under `key` alone go on failing, as the one begun at `sent` has.
-    async fn fails_writes_alone(&self, key: &Arc<CustomerKey>, sent: Instant) -> bool {
-        /// It outlasts a hiccup of the key service, and ends within a request's time.
-        const MAX_TIME_FAILING: Duration = Duration::from_secs(15);
-        const PAUSE: Duration = Duration::from_secs(4);
-        let end = sent + MAX_TIME_FAILING;
-        while canary::takes_only_plain_writes(&self.bucket, key, self.host.random()).await {
-            if self.host.now() >= end {
-                return true;
-            }
-            self.host.sleep_until(end.min(self.host.now() + PAUSE)).await;
-        }
-        false
-    }
-
-    /// Notes that a read of the canary, begun at `sent`, has failed.
-    async fn is_long_in_doubt(&self, key: &CustomerKey, sent: Instant) -> bool {
-        let is_alone = canary::is_store_answering(&self.bucket).await;
-        let mut all = self.known.lock();
-        let Some(known) = all.get_mut(key) else { return false };
-        let earlier = known.in_doubt_since.filter(|_| is_alone);
-        known.in_doubt_since = earlier.or(is_alone.then_some(sent));
-        known.has_failed = earlier.is_some_and(|it| self.host.now() >= it + MAX_TIME_IN_DOUBT);
-        self.tell_bucket(&all);
-        all[key].has_failed
-    }
-
-    fn tell_bucket(&self, all: &BTreeMap<Arc<CustomerKey>, Known>) {
-        let failed = all.values().filter(|it| it.has_failed).flat_map(|it| it.namespaces.keys());
-        self.bucket.expect_refusals(failed.map(paths::prefix));
-    }
-
-    /// Makes the next check ask the store.
+    /// Makes the next write ask the store.
     pub(crate) fn note_refusal(&self, key: &CustomerKey) {
-        if let Some(known) = self.known.lock().get_mut(key) {
-            (known.accepted_at, known.can_write) = (None, false);
-        }
+        self.tried.lock().remove(key);
     }
 
-    /// Waits until some key is in use, and gives each with its namespaces.
-    pub async fn in_use(&self) -> Vec<(Arc<CustomerKey>, Vec<Name>)> {
-        while self.known.lock().is_empty() {
+    /// Waits until some key is in use.
+    pub async fn in_use(&self) -> KeysInUse {
+        while self.held.lock().is_empty() {
             self.first_noted.notified().await;
         }
-        let (mut all, now) = (self.known.lock(), self.host.now());
-        all.retain(|_, known| {
-            known.namespaces.retain(|_, held| now < held.noted_at + self.memory);
-            !known.namespaces.is_empty()
-        });
-        self.tell_bucket(&all);
-        let names = |known: &Known| known.namespaces.keys().cloned().collect();
-        all.iter().map(|(key, known)| (key.clone(), names(known))).collect()
+        let (mut in_use, now) = (KeysInUse::new(), self.host.now());
+        let mut all = self.held.lock();
+        all.retain(|_, held| now < held.noted_at + self.memory);
+        for (name, held) in all.iter() {
+            in_use.entry(held.key.clone()).or_default().push((name.clone(), held.sample.clone()));
+        }
+        self.tried.lock().retain(|key, _| in_use.contains_key(key));
+        in_use
     }
-}
-
-fn failing_key() -> Error {
-    Error::KeyRefused(Unreachable::under_failing_key().reason)
 }

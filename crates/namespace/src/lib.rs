@@ -36,9 +36,9 @@ pub mod state;
 mod task;
 mod warming;
 
-pub use call::{Call, QueryText};
+pub use call::{Call, Payer, QueryText};
 pub use context::Context;
-pub use customer_keys::{CustomerKeys, KEY_CHECK_INTERVAL};
+pub use customer_keys::{CustomerKeys, KEY_CHECK_INTERVAL, KeysInUse};
 pub use failure::{Failure, no_longer_owner};
 pub use feed::{Confirmation, Confirmations, News, Pull};
 pub use follower::{Follower, Followers, Upstream};
@@ -70,4 +70,4 @@ pub use settings::Settings;
 pub use spread::layout::PartStatus;
 pub use spread::messages::{PartCall, PartReply};
 pub use task::{Found, Task};
-pub use warming::{audit_cache, list_segments, stand_by};
+pub use warming::{audit_cache, audit_namespace, list_segments, stand_by};

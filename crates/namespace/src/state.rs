@@ -88,13 +88,16 @@ pub struct Live {
     pub(crate) given_life: Option<LifeId>,
 }
 
-/// Fails if the key of `contents` is refused, and otherwise has their segments watched.
-async fn check_key(context: &Context, name: &Name, contents: &Contents) -> Result<(), Error> {
-    let encryption = &contents.schema.encryption;
-    context.keys.check_readable(name, encryption).await?;
-    let segments = contents.segments.iter().map(|info| freshet_storage::paths::segment(name, info));
-    context.keys.note_use(name, encryption, segments);
-    Ok(())
+/// Gets a lease on `segments` that are about to be opened, if they are under a customer's key.
+pub(crate) async fn check_key(
+    context: &Context,
+    name: &Name,
+    encryption: &Encryption,
+    segments: &[SegmentInfo],
+) -> Result<(), Error> {
+    let Some(key) = encryption else { return Ok(()) };
+    let objects = segments.iter().map(|info| freshet_storage::paths::segment(name, info));
+    Box::pin(context.keys.renew(name, key, objects.collect())).await
 }
 
 /// A committed entry that no segment covers yet.
@@ -230,12 +233,13 @@ impl Live {
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at, given_life } = contents.clone();
         check_directories_fit(context, &segments)?;
-        check_key(context, name, contents).await?;
+        let leased = check_key(context, name, &contents.schema.encryption, &segments);
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
         let opened = loader.open(&segments, purpose, move |opened, reader| {
             Snapshot::open(&Checkpoint::default(), schema.clone(), &opened, &mut lookups, reader)
         });
-        Ok(Self { snapshot: opened.await?, created_at, updated_at, given_life })
+        let ((), snapshot) = futures::try_join!(leased, opened)?;
+        Ok(Self { snapshot, created_at, updated_at, given_life })
     }
 
     /// The same, with the help of a `checkpoint`, which is fetched beside the segments.
@@ -248,11 +252,16 @@ impl Live {
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at, given_life } = contents.clone();
         check_directories_fit(context, &segments)?;
-        check_key(context, name, contents).await?;
+        let leased = check_key(context, name, &contents.schema.encryption, &segments);
         let (mut loader, mut lookups) = Loader::for_ids(context, name);
-        let (opened, checkpoint) =
-            futures::join!(loader.open(&segments, purpose, |opened, _| Ok(opened)), checkpoint,);
-        let opened = opened?;
+        let (opened, checkpoint) = futures::join!(
+            futures::future::try_join(
+                leased,
+                loader.open(&segments, purpose, |opened, _| Ok(opened))
+            ),
+            checkpoint
+        );
+        let ((), opened) = opened?;
         let snapshot = loader.run(Some(Lane::Write), move |reader| {
             Snapshot::open(&checkpoint, schema.clone(), &opened, &mut lookups, reader)
         });
@@ -285,7 +294,7 @@ impl Live {
         stamps: RangeInclusive<i64>,
     ) -> Result<Self, Error> {
         if before.is_none() {
-            context.keys.note(name, &schema.encryption);
+            context.keys.note(name, &schema.encryption, []);
         }
         let created_at = before.as_ref().map_or(*stamps.start(), |live| live.created_at);
         let given_life = before.as_ref().and_then(|live| live.given_life);

@@ -94,15 +94,18 @@ pub async fn audit_cache(context: Arc<Context>) {
     let interval = audit_interval(&context.settings);
     loop {
         let due = stream::iter(context.cache.unconfirmed(interval));
-        due.for_each_concurrent(MAX_CONCURRENT_AUDITS, |name| audit(&context, name)).await;
+        due.for_each_concurrent(MAX_CONCURRENT_AUDITS, |name| audit_namespace(&context, name))
+            .await;
         context.host.sleep(interval / AUDIT_DELAY_FRACTION).await;
     }
 }
 
-/// A head that cannot be read leaves the namespace unconfirmed, and so is tried again.
-async fn audit(context: &Context, name: Name) {
+/// The same for one. A head that cannot be read leaves the namespace unconfirmed, and so is tried again.
+pub async fn audit_namespace(context: &Context, name: Name) {
     if let Ok(saved) = SavedHead::read(&context.bucket, &name).await {
-        saved.iter().for_each(|saved| context.keys.note(&name, &saved.head.encryption()));
+        if let Some(SavedHead { head, .. }) = &saved {
+            context.keys.note(&name, &head.encryption(), head.segments());
+        }
         let listed = saved.iter().flat_map(|saved| saved.head.segments());
         let listed: Vec<_> = listed.map(|info| info.contents).collect();
         context.cache.namespace(&name).retain_segments(&listed);

@@ -1,87 +1,98 @@
-//! Noticing that a [customer's key](freshet_namespace::CustomerKeys) has been revoked, and letting go of all that is under it.
+//! Renewing the [leases](freshet_namespace::CustomerKeys) of namespaces under customers' keys ahead of their requests,
+//! and letting go of all that is under a key which the store refuses.
 //!
 //! Each node does so by itself, as an owner, as a follower, and for what it merely has cached. A request then opens the
-//! namespace as it would a damaged one: it gets the key's error, and only a deletion succeeds.
+//! namespace as it would a damaged one: it gets the key's error, and only a deletion succeeds. No answer depends on
+//! this task being on time, since a lease runs out by itself.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use freshet_bucket::StoreError;
 use freshet_model::{CustomerKey, Encryption, Error, Name};
 use freshet_namespace::state::{Documents, State};
-use freshet_namespace::{Ending, KEY_CHECK_INTERVAL, Replica, wipe_caches};
-use freshet_storage::canary::is_store_answering;
-use freshet_storage::paths::{self, Side};
+use freshet_namespace::{Ending, KEY_CHECK_INTERVAL, Replica, audit_namespace, wipe_caches};
+use freshet_storage::paths;
 use futures::{FutureExt, StreamExt, stream};
 
 use crate::registry::Registry;
 
 const CONCURRENT_CHECKS: usize = 256;
-/// An object that fails so often in a row, while the store answers other reads, counts as refused.
-const MAX_OBJECT_FAILURES: usize = 8;
-/// Two failures are enough if they take so long, since each round of checks is cut short.
-const MAX_TIME_FAILING: Duration = Duration::from_secs(5);
-const OBJECT_PAUSE: Duration = Duration::from_millis(500);
+/// In one round, a key is tried by the objects of at most so many namespaces, if those turn out to have gone.
+const MAX_SAMPLES: usize = 16;
 
 /// Runs for ever. While no key is in use it does not even wake.
 pub(crate) async fn run(registry: Arc<Registry>) {
-    let context = &registry.context;
-    loop {
+    let (registry, context) = (&*registry, &registry.context);
+    for round in 0.. {
         let (in_use, began) = (context.keys.in_use().await, context.host.now());
-        let check = |(key, names)| check(&registry, key, names);
-        stream::iter(in_use).for_each_concurrent(CONCURRENT_CHECKS, check).await;
-        let due = stream::iter(context.keys.take_due_objects());
-        // Objects that do not answer must not hold up the next round.
-        let checks =
-            due.for_each_concurrent(CONCURRENT_CHECKS, |it| check_object(&registry, it)).boxed();
-        let _ = context.host.timeout(KEY_CHECK_INTERVAL, checks).await;
+        let samples = stream::iter(&in_use)
+            .for_each_concurrent(CONCURRENT_CHECKS, |(key, held)| {
+                sample(registry, key, held, round)
+            });
+        let mut names = Vec::from_iter(in_use.values().flatten().map(|(name, _)| name));
+        // Namespaces whose reads hang must not hold up the same others in every round.
+        let first = (round * CONCURRENT_CHECKS).checked_rem(names.len()).unwrap_or(0);
+        names.rotate_left(first);
+        let renewals = stream::iter(names)
+            .for_each_concurrent(CONCURRENT_CHECKS, |name| renew(registry, name));
+        let both = futures::future::join(samples.boxed(), renewals.boxed());
+        let _ = context.host.timeout(KEY_CHECK_INTERVAL, both).await;
         context.host.sleep_until(began + KEY_CHECK_INTERVAL).await;
-
-        let note = |replica: &Replica| note_use(&registry, replica);
-        registry.all_serving().iter().for_each(|owned| note(owned.owner.replica()));
-        registry.followed.read().all().for_each(|follower| note(follower.replica()));
     }
 }
 
-/// The tail is short-lived, so its two ends stand for the rest.
-fn note_use(registry: &Registry, replica: &Replica) {
-    let (name, key) = (replica.name(), key_of(replica));
-    let _ = replica.read(|state| {
-        let segments = state.documents.snapshot().into_iter().flat_map(|it| it.segments());
-        let segments = segments.map(|(segment, _)| paths::segment(name, segment.info()));
-        let entries = state.tail.front().into_iter().chain(state.tail.iter().skip(1).next_back());
-        let entries = entries.map(|entry| Side::Primary.key(name, entry.position));
-        registry.context.keys.note_use(name, &key, segments.chain(entries));
-    });
-}
-
-async fn check_object(registry: &Registry, (key, name, object): (Arc<CustomerKey>, Name, String)) {
-    let (host, bucket) = (&registry.context.host, &registry.context.bucket);
-    let end = host.now() + MAX_TIME_FAILING;
-    for failures in 0..MAX_OBJECT_FAILURES {
-        if failures > 1 && host.now() >= end {
-            break;
-        }
-        match bucket.get_plainly(&object, 0..1).await {
-            Err(StoreError::KeyRefused(_)) => break,
-            Err(_) if is_store_answering(bucket).await => host.sleep(OBJECT_PAUSE).await,
-            _ => return,
+/// Tries `key` by one object of the namespaces that are `held` under it, each in its turn. So an idle one costs no reads.
+async fn sample(
+    registry: &Registry,
+    key: &Arc<CustomerKey>,
+    held: &[(Name, Option<String>)],
+    round: usize,
+) {
+    let context = &registry.context;
+    let samples = Vec::from_iter(held.iter().filter_map(|(name, it)| Some((name, it.as_ref()?))));
+    for turn in 0..samples.len().min(MAX_SAMPLES) {
+        let (name, object) = samples[(round + turn) % samples.len()];
+        match context.keys.probe(key, object).await {
+            Ok(false) if replica(registry, name).is_some() => {}
+            Ok(false) => {
+                context.keys.note(name, &Some(key.clone()), []);
+                audit_namespace(context, name.clone()).await;
+            }
+            // One that is open may be wholly under a sound version of the key, so its own lease decides.
+            Err(Error::KeyRefused(_)) => {
+                for (name, _) in held {
+                    context.keys.end_lease(name);
+                    if replica(registry, name).is_none() {
+                        wipe(registry, name, key);
+                        context.keys.note(name, &Some(key.clone()), []);
+                    }
+                }
+                return;
+            }
+            Ok(true) | Err(_) => return,
         }
     }
-    wipe(registry, &name, &key);
+}
+
+fn replica(registry: &Registry, name: &Name) -> Option<Arc<Replica>> {
+    let owned = registry.serving(name).map(|owned| owned.owner.replica().clone());
+    owned.or_else(|| Some(registry.follower(name)?.replica().clone()))
+}
+
+async fn renew(registry: &Registry, name: &Name) {
+    let Some(replica) = replica(registry, name) else { return };
+    let is_shut = |it: &State| matches!(it.documents, Documents::Damaged(Error::KeyRefused(_)));
+    if replica.read(is_shut) == Ok(true) {
+        return reopen_if_accepted(registry, name).await;
+    }
+    if let Some(key) = key_of(&replica)
+        && let Err(Error::KeyRefused(_)) = replica.renew_lease(&key).await
+    {
+        wipe(registry, name, &key);
+    }
 }
 
 fn key_of(replica: &Replica) -> Encryption {
     replica.read(|state| state.documents.encryption()).ok()?
-}
-
-async fn check(registry: &Registry, key: Arc<CustomerKey>, names: Vec<Name>) {
-    match registry.context.keys.try_key(&key, false).await {
-        Ok(()) => names.iter().for_each(|name| reopen(registry, name)),
-        Err(Error::KeyRefused(_)) => names.iter().for_each(|name| wipe(registry, name, &key)),
-        // An outage says nothing of the key.
-        Err(_) => {}
-    }
 }
 
 /// Drops all that this node holds of the namespace, unless its name has passed to one under another key.
@@ -110,12 +121,17 @@ fn wipe(registry: &Registry, name: &Name, key: &Arc<CustomerKey>) {
     }
 }
 
-/// Has the next request open the namespace afresh, if it could not be loaded for want of its key.
-fn reopen(registry: &Registry, name: &Name) {
-    let is_shut = |it: &State| matches!(it.documents, Documents::Damaged(Error::KeyRefused(_)));
-    if let Some(owned) = registry.serving(name)
-        && owned.owner.replica().read(is_shut) == Ok(true)
-    {
-        owned.owner.tenure().end(Ending::Untidy);
+/// Has the next request open a namespace afresh that could not be loaded for want of its key, if that is back.
+async fn reopen_if_accepted(registry: &Registry, name: &Name) {
+    let Some(owned) = registry.serving(name) else { return };
+    let (keys, tenure) = (&registry.context.keys, owned.owner.tenure());
+    let head = tenure.saved_head().await.head;
+    let Some(key) = head.encryption() else { return };
+    // The opening may have got as far as to take segments from the disk.
+    wipe(registry, name, &key);
+    let segments = Vec::from_iter(head.segments().iter().map(|info| paths::segment(name, info)));
+    // The trial stands for the log, whose entries are not known.
+    if keys.renew(name, &key, segments).await.is_ok() && keys.try_writing(&key).await.is_ok() {
+        tenure.end(Ending::Untidy);
     }
 }

@@ -6,11 +6,11 @@
 
 pub mod age;
 pub mod backup_notes;
-pub mod canary;
 pub mod errors;
 pub mod features;
 pub mod head;
 pub mod indexer;
+pub mod key_trial;
 pub mod lineage;
 pub mod list;
 pub mod log;

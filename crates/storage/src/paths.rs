@@ -29,7 +29,7 @@ pub const AUDIT: &str = "audit/";
 /// Holds the nodes' totals of requests.
 pub const USAGE: &str = "usage/";
 /// Holds a tiny object under each customer's key.
-pub const CANARIES: &str = freshet_bucket::CANARIES;
+pub const KEY_TRIALS: &str = freshet_bucket::KEY_TRIALS;
 /// Holds an empty object for each prefix that a tenant has had.
 pub const PREFIXES: &str = "prefixes/";
 /// Holds a note of each place that the cluster has been backed up to.

@@ -12,7 +12,7 @@ use object_store::{Error, GetOptions, GetRange, PutOptions};
 
 use super::CloudStore;
 use super::errors::{failed_request, failed_write, find_rejection};
-use crate::encryption::{CANARIES, NAMESPACES, Rejection, under};
+use crate::encryption::{KEY_TRIALS, NAMESPACES, Rejection, under};
 use crate::genuine::Call;
 use crate::{Store, StoreError};
 
@@ -24,8 +24,8 @@ const ARCHIVED: [&str; 3] = ["InvalidObjectState", "BlobArchived", "BlobBeingReh
 impl CloudStore {
     /// What it means that a GET of `key` has ended with `error`.
     pub(super) async fn explain_read(&self, key: &str, error: Error) -> StoreError {
-        let may_have_key = key.starts_with(CANARIES) || key.starts_with(NAMESPACES);
-        match suspect(key, &error) {
+        let may_have_key = key.starts_with(KEY_TRIALS) || key.starts_with(NAMESPACES);
+        match suspect(&error) {
             Some(rejection) if may_have_key && self.withholds(key).await => {
                 StoreError::KeyRefused(rejection.to_string())
             }
@@ -34,8 +34,8 @@ impl CloudStore {
     }
 
     /// The same for a PUT.
-    pub(super) async fn explain_write(&self, key: &str, error: Error) -> StoreError {
-        match suspect(key, &error).filter(|_| self.encryption.is_some()) {
+    pub(super) async fn explain_write(&self, error: Error) -> StoreError {
+        match suspect(&error).filter(|_| self.encryption.is_some()) {
             Some(rejection) if self.takes_only_plain_writes().await => {
                 StoreError::KeyRefused(rejection.to_string())
             }
@@ -58,12 +58,12 @@ impl CloudStore {
         }
         let differs = async |_| {
             let (failure, answers) = futures::join!(failure(key), answers());
-            answers && failure.is_some_and(|error| suspect(key, &error).is_some())
+            answers && failure.is_some_and(|error| suspect(&error).is_some())
         };
         let has_any =
             async |prefix| self.list(prefix, None, 1).await.is_ok_and(|it| !it.is_empty());
         let (pairs, exists, has_customers_keys) =
-            futures::join!(join_all((0..PAIRS).map(differs)), has_any(key), has_any(CANARIES));
+            futures::join!(join_all((0..PAIRS).map(differs)), has_any(key), has_any(KEY_TRIALS));
         exists && has_customers_keys && !pairs.contains(&false)
     }
 
@@ -71,7 +71,8 @@ impl CloudStore {
     async fn takes_only_plain_writes(&self) -> bool {
         // Each has a name of its own, since a store may limit the writes to one.
         let nonce = RandomState::new().hash_one(0);
-        let keys = Vec::from_iter((0..2 * PAIRS).map(|it| format!("{CANARIES}~{nonce:016x}-{it}")));
+        let keys =
+            Vec::from_iter((0..2 * PAIRS).map(|it| format!("{KEY_TRIALS}~{nonce:016x}-{it}")));
         let put = async |key: &str, encryption| {
             let options = PutOptions { extensions: Call::Put.mark(), ..PutOptions::default() };
             let path = self.path(key).ok()?;
@@ -80,7 +81,7 @@ impl CloudStore {
         let differs = async |pair: usize| {
             let (ours, plain) = (&keys[2 * pair], &keys[2 * pair + 1]);
             let outcomes = futures::join!(put(ours, &self.encryption), put(plain, &None));
-            matches!(outcomes, (Some(Err(error)), Some(Ok(_))) if suspect(ours, &error).is_some())
+            matches!(outcomes, (Some(Err(error)), Some(Ok(_))) if suspect(&error).is_some())
         };
         // In an outage, only the first pair is sent.
         let goes_on = differs(0).await;
@@ -91,12 +92,10 @@ impl CloudStore {
     }
 }
 
-/// The rejection in `error`, if it may be a refusal. The store's own failure may be one only for a canary, whose
-/// outcome nothing else depends on.
-fn suspect(key: &str, error: &Error) -> Option<Rejection> {
+/// The rejection in `error`, if it may be a refusal. The store's own failure never is.
+fn suspect(error: &Error) -> Option<Rejection> {
     find_rejection(error).filter(|rejection| match rejection.status {
         _ if ARCHIVED.contains(&rejection.code.as_str()) => false,
-        StatusCode::INTERNAL_SERVER_ERROR => key.starts_with(CANARIES),
         StatusCode::NOT_IMPLEMENTED => true,
         StatusCode::NOT_FOUND if matches!(error, Error::NotFound { .. }) => false,
         status => {

@@ -20,7 +20,7 @@ use futures::future::try_join_all;
 use super::knowledge::{Heard, Knowledge};
 use crate::feed::Applied;
 use crate::replica::Committed;
-use crate::state::{Documents, Live, State, TailEntry};
+use crate::state::{Documents, Live, State, TailEntry, check_key};
 use crate::warming::prefetch;
 
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
@@ -309,7 +309,7 @@ async fn reload(knowledge: &Knowledge, head: &Head) -> Result<(), Error> {
     let schema = head.contents.as_ref().map(|contents| contents.schema.clone());
     let indexed = async {
         if !replica.is_serving() {
-            context.keys.check_readable(name, &head.encryption()).await?;
+            check_key(context, name, &head.encryption(), head.segments()).await?;
             prefetch(context, name, head.segments()).await?;
         }
         State::load_segments(context, name, head, Purpose::Query).await

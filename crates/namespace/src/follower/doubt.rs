@@ -42,6 +42,7 @@ pub(super) async fn answer(
     let (documents, end) = probe.read(replica, deadline, look).await?;
     let in_doubt =
         Vec::from_iter(probe.in_doubt.iter().filter(|entry| entry.committed.entry.position >= end));
+    replica.check_lease(&documents.encryption(), deadline).await?;
     let live = documents.existing()?.cloned();
     let doubts: Option<Vec<Doubt>> = in_doubt.iter().map(|entry| entry.doubt.clone()).collect();
     let doubts = doubts.ok_or_else(|| refusal("schema"))?;

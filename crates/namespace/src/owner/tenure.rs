@@ -391,7 +391,8 @@ impl Tenure {
         if encryption.is_some() {
             self.context.check_format_6_is_on("a customer-managed key")?;
         }
-        self.context.keys.check_writable(&self.name, encryption).await
+        let Some(key) = encryption else { return Ok(()) };
+        self.context.keys.check_writable(&self.name, key).await
     }
 
     /// The last head that this owner is known to have saved.

@@ -64,7 +64,7 @@ pub async fn answer_cache_call(context: &Arc<Context>, body: Bytes) -> Bytes {
 pub(crate) fn adopt(context: &Arc<Context>, name: &Name, layout: Arc<Layout>) -> Report {
     let ((spread, is_new), cache) =
         (context.spreads.get_or_insert(name), context.cache.namespace(name));
-    context.keys.note(name, &layout.encryption);
+    context.keys.note(name, &layout.encryption, layout.segments.iter().map(|it| &it.info));
     let view = context.cluster.view();
     let whereabouts = |it: &Placement| match it.holder {
         Some(_) if view.me.is_none() || ![it.holder, it.next].contains(&view.me) => {

@@ -15,6 +15,7 @@
 
 mod audit;
 mod freeing;
+mod key_lease;
 mod overlap;
 mod query;
 mod recall;

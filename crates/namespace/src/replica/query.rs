@@ -108,28 +108,6 @@ impl Replica {
         Ok(Metadata { recall: self.measurements.measured(&metadata.schema), ..metadata })
     }
 
-    /// Whether the rows that it now holds have `limit` logical bytes or more. If finding that out takes too long, it
-    /// goes by the estimate.
-    pub(crate) async fn has_reached(&self, deadline: Instant, limit: u64) -> Result<bool, Error> {
-        const MAX_WEIGHING: Duration = Duration::from_secs(5);
-        let snapshot = self.read(|state| state.documents.snapshot().cloned())?;
-        let Some(snapshot) = snapshot.filter(|it| it.most_logical_bytes() >= limit) else {
-            return Ok(false);
-        };
-        let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
-        let _hold = self.context.holds.for_query(&snapshot);
-        // The next call goes on where this one stops.
-        let end = deadline.min(self.context.host.now() + MAX_WEIGHING);
-        while self.context.host.now() < end {
-            let snapshot = snapshot.clone();
-            let step = move |reader: &_| snapshot.has_reached(limit, reader);
-            if let Some(has_reached) = loader.run(Some(Lane::Query), step).await? {
-                return Ok(has_reached);
-            }
-        }
-        Ok(snapshot.size().logical_bytes >= limit)
-    }
-
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown
     /// away, so the state need not be fresh.
     pub async fn dry_run<'a>(&'a self, request: &QueryRequest) -> Result<(), Error> {
@@ -155,12 +133,7 @@ impl Replica {
     ) -> Result<Live, Failure> {
         let began = self.context.host.now();
         let documents = freshness.read(self, deadline, |state| state.documents.clone()).await?;
-        let (keys, encryption) = (&self.context.keys, documents.encryption());
-        if let Some(key) = &encryption
-            && !keys.is_accepted_since(key, self.context.cluster.last_pause())
-        {
-            Box::pin(keys.check_readable(&self.name, &encryption)).await?;
-        }
+        self.check_lease(&documents.encryption(), deadline).await?;
         Account::note(Stage::Freshness, self.context.host.now() - began);
         Ok(documents.into_live(&self.name)?)
     }

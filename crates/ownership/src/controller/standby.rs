@@ -68,7 +68,7 @@ async fn send(registry: Arc<Registry>, holder: Incarnation, copies: Vec<StandbyC
 /// The holder's part. A replica on this node knows its namespace's segments better than a message does.
 pub(crate) fn keep(registry: &Registry, copies: Vec<StandbyCopy>) {
     for StandbyCopy { name, segments, residency, encryption } in copies {
-        registry.context.keys.note(&name, &encryption);
+        registry.context.keys.note(&name, &encryption, &segments);
         if !registry.holds(&name) && registry.follower(&name).is_none() {
             freshet_namespace::stand_by(&registry.context, &name, &segments, &residency);
         }
