@@ -416,7 +416,6 @@ async fn usage_counts_the_bytes_of_a_resent_write_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug resent_write_is_never_counted")]
 async fn usage_counts_the_bytes_of_a_write_whose_resend_alone_is_answered() {
     let cluster = Cluster::start(1, &[]).await;
     let billed =
@@ -428,5 +427,25 @@ async fn usage_counts_the_bytes_of_a_write_whose_resend_alone_is_answered() {
     total += billed(post(&client, CASE, row).await);
     cluster.node(0).terminate().await;
     let usage = records(&tool(&cluster, "usage --json").await.ok().stdout);
-    assert_eq!(usage[0]["bytes_written"], total, "known bug resent_write_is_never_counted");
+    assert_eq!(usage[0]["bytes_written"], total);
+}
+
+#[tokio::test]
+async fn usage_counts_each_write_and_copy_once_whichever_node_is_called() {
+    let cluster = Cluster::start(2, &[]).await;
+    let mut total = 0;
+    let copy = json!({"copy_from_namespace": CASE.rsplit('/').next()}).to_string();
+    for (key, path, body) in [("write", CASE, ROWS), ("copy", "/v2/namespaces/copy", &copy)] {
+        let mut billed = Value::Null;
+        for node in 0..2 {
+            let client = cluster.client(node).with_header("idempotency-key", key);
+            billed = post(&client, path, body).await["billing"].take();
+        }
+        total += billed["billable_logical_bytes_written"].as_u64().unwrap();
+    }
+    for node in cluster.nodes() {
+        node.terminate().await;
+    }
+    let usage = records(&tool(&cluster, "usage --json --by key").await.ok().stdout);
+    assert_eq!((usage.len(), &usage[0]["bytes_written"]), (1, &json!(total)));
 }

@@ -417,7 +417,7 @@ async fn a_name_of_128_capitals_is_backed_up_to_a_folder() {
 /// The fixture has two backups. In the first, `Cases` has a segment with "a lease" and "a merger", `hold` is a legal
 /// hold of that, and `docs.versions` has "a draft". By the second, the log of `Cases` has replaced the merger by "a will".
 #[tokio::test]
-async fn an_archive_of_f7ab0146_is_restored_added_to_and_erased_from() {
+async fn an_archive_of_f7ab0146_is_restored_and_erased_from_but_not_added_to() {
     let (cluster, folder) = (start(1).await, Folder::new());
     let archive = folder.0.path().display();
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/archive-f7ab0146");
@@ -434,7 +434,7 @@ async fn an_archive_of_f7ab0146_is_restored_added_to_and_erased_from() {
     };
     let listing = run(&format!("backups list --in {archive}")).await;
     let first = listing.lines().nth(1).unwrap().split(' ').next().unwrap();
-    tool(&cluster, &format!("backup --to {archive} --keep 0")).await.failed("3 namespaces failed");
+    tool(&cluster, &format!("backup --to {archive} --keep 0")).await.failed("to a new place");
     run(&format!("restore --from {archive}")).await;
     assert_eq!(texts("Cases").await, ["a lease", "a will"]);
     assert_eq!(texts("hold").await, ["a lease", "a merger"]);
@@ -442,14 +442,15 @@ async fn an_archive_of_f7ab0146_is_restored_added_to_and_erased_from() {
 
     let deed = json!({"upsert_rows": [{"id": 4, "text": "a deed"}]});
     Table::new("Cases", 0).write(&cluster.client(0), &deed).await;
-    run(&format!("backup --to {archive}")).await;
+    tool(&cluster, &format!("backup --to {archive} --keep 0")).await.failed("to a new place");
     run(&format!("restore --from {archive} Cases --as first --at {first}")).await;
     assert_eq!(texts("first").await, ["a lease", "a merger"]);
     run(&format!("backups erase --in {archive} docs.versions")).await;
     assert!(!format!("{:?}", files(folder.0.path()).keys()).contains("docs"));
-    assert!(run(&format!("backup --to {archive} --keep 0")).await.contains("Removed 4"));
     run(&format!("verify --backup {archive}")).await;
-    run(&format!("restore --from {archive} Cases --as last")).await;
+    let new = Folder::new();
+    run(&format!("backup --to {}", new.0.path().display())).await;
+    run(&format!("restore --from {} Cases --as last", new.0.path().display())).await;
     assert_eq!(texts("last").await, ["a lease", "a will", "a deed"]);
 }
 

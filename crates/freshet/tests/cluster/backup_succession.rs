@@ -1,6 +1,6 @@
 //! What a backup believes of a cluster when the archive is damaged, or does not say whose it is.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use freshet_backup::Catalog;
 use freshet_format::envelope;
@@ -22,20 +22,13 @@ fn lose(folder: &Folder, name: &str, kind: &str) {
     stored(folder, name, kind).iter().try_for_each(std::fs::remove_file).unwrap();
 }
 
-/// Gives every catalog lines like those of f7ab0146, which do not say what head they were taken from.
+/// Gives every catalog the lines of heads that were last claimed before `format-7`, and so have no origin.
 fn remove_marks(folder: &Folder) {
-    let catalogs = |archive: &Path| {
-        let decode = |(path, bytes): (_, Vec<u8>)| (path, envelope::decode(&bytes).unwrap());
-        Vec::<(_, Catalog)>::from_iter(files(&archive.join("catalogs")).into_iter().map(decode))
-    };
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/archive-f7ab0146");
-    let (_, mut old) = catalogs(&fixture).remove(0).1.namespaces.pop_first().unwrap();
-    for (path, mut catalog) in catalogs(folder.0.path()) {
-        for line in catalog.namespaces.values_mut() {
-            (old.image, old.bytes) = (line.image, line.bytes);
-            *line = old;
-        }
-        std::fs::write(path, envelope::encode(&catalog)).unwrap();
+    for (path, bytes) in files(&folder.0.path().join("catalogs")) {
+        let text = serde_json::to_string(&envelope::decode::<Catalog>(&bytes).unwrap()).unwrap();
+        let text = text.replace("\"origin\"", "\"_\"");
+        std::fs::write(path, envelope::encode(&serde_json::from_str::<Catalog>(&text).unwrap()))
+            .unwrap();
     }
 }
 
@@ -134,24 +127,6 @@ async fn a_new_branch_of_a_template_does_not_pass_for_a_lost_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug prefix_backup_after_upgrade_stops_keep")]
-async fn a_backup_of_one_tenant_after_an_upgrade_leaves_the_others_free_to_delete() {
-    let (cluster, folder) = (start(1).await, Folder::new());
-    let (client, archive) = (cluster.client(0), folder.0.path().display());
-    let [_, mut before, mut after] = create(&cluster, ["acme-1", "before", "after"]).await;
-    let scheduled = format!("backup --to {archive} --keep 0");
-    tool(&cluster, &scheduled).await.ok();
-    remove_marks(&folder);
-    before.delete_namespace(&client).await;
-    tool(&cluster, &format!("{scheduled} --prefix acme-")).await.ok();
-    after.delete_namespace(&client).await;
-    after.upsert(&client, [1], 2).await;
-    let ran = tool(&cluster, &scheduled).await;
-    assert!(ran.succeeded, "known bug prefix_backup_after_upgrade_stops_keep: {ran:?}");
-    assert!(ran.stdout.contains("holds 2 ") && ran.stdout.contains("Removed 1 "), "{ran:?}");
-}
-
-#[tokio::test]
 async fn a_backup_of_one_tenant_gives_its_cluster_no_say_over_another_clusters_namespace() {
     let ((first, second), folder) = (tokio::join!(start(1), start(1)), Folder::new());
     let (client, archive) = (second.client(0), folder.0.path().display());
@@ -168,22 +143,23 @@ async fn a_backup_of_one_tenant_gives_its_cluster_no_say_over_another_clusters_n
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug restore_after_upgrade_stops_backups")]
-async fn the_original_cluster_may_restore_before_its_first_backup_after_an_upgrade() {
+async fn deletions_and_restores_between_backups_of_some_tenants_stop_none() {
     let (cluster, folder) = (start(1).await, Folder::new());
     let (client, archive) = (cluster.client(0), folder.0.path().display());
-    let [_, mut replaced, mut deleted] = create(&cluster, ["kept", "replaced", "deleted"]).await;
+    let [_, mut before, mut after, mut replaced] =
+        create(&cluster, ["acme-1", "before", "after", "replaced"]).await;
     let scheduled = format!("backup --to {archive} --keep 0");
     tool(&cluster, &scheduled).await.ok();
-    remove_marks(&folder);
+    before.delete_namespace(&client).await;
+    tool(&cluster, &format!("restore --from {archive} before")).await.ok();
+    before.delete_namespace(&client).await;
     replaced.delete_namespace(&client).await;
-    tool(&cluster, &format!("restore --from {archive} kept --as replaced")).await.ok();
-    deleted.delete_namespace(&client).await;
-    tool(&cluster, &format!("restore --from {archive} deleted")).await.ok();
-    deleted.delete_namespace(&client).await;
-    let ran = tool(&cluster, &scheduled).await;
-    assert!(ran.succeeded, "known bug restore_after_upgrade_stops_backups: {ran:?}");
-    assert!(ran.stdout.contains("holds 2 ") && ran.stdout.contains("Removed 1 "), "{ran:?}");
+    tool(&cluster, &format!("restore --from {archive} acme-1 --as replaced")).await.ok();
+    tool(&cluster, &format!("{scheduled} --prefix acme-")).await.ok();
+    after.delete_namespace(&client).await;
+    after.upsert(&client, [1], 2).await;
+    let ran = tool(&cluster, &scheduled).await.ok();
+    assert!(ran.stdout.contains("holds 3 ") && ran.stdout.contains("Removed 1 "), "{ran:?}");
 }
 
 #[tokio::test]

@@ -409,7 +409,7 @@ async fn a_revocation_is_noticed_though_the_store_does_not_mention_a_key() {
     settled(async || client.send("DELETE", "/v2/namespaces/secret", "").await).await.ok().unwrap();
 }
 
-/// Has the store refuse a namespace's objects with these `faults`, but not their key's canary.
+/// Has the store refuse a namespace's objects with these `faults`, but not the object by which their key was tried.
 async fn disable_a_version(faults: Faults) -> Cluster {
     let cluster = start(1).await;
     let client = cluster.client(0);
@@ -424,7 +424,7 @@ async fn disable_a_version(faults: Faults) -> Cluster {
 }
 
 #[tokio::test]
-async fn a_revocation_is_noticed_though_the_canary_is_under_another_version_of_the_key() {
+async fn a_revocation_is_noticed_though_other_objects_are_under_another_version_of_the_key() {
     let cluster = disable_a_version(Faults::default()).await;
     let client = cluster.client(0);
     until_true("it is noticed", async || status_of_query(&client, "secret").await == 424).await;
@@ -432,11 +432,10 @@ async fn a_revocation_is_noticed_though_the_canary_is_under_another_version_of_t
     until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
 }
 
-/// The same with a 503, until the node has noticed.
+/// The same with a 503, until the lease has run out.
 async fn fail_under_a_version(faults: Faults) -> Cluster {
     let cluster = disable_a_version(Faults { quirks: vec![Quirk::FailsUnderKeys], ..faults }).await;
-    let log = || std::fs::read_to_string(cluster.node(0).log()).unwrap();
-    until_true("it is noticed", async || log().contains("key has been revoked")).await;
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
     cluster
 }
 
@@ -451,11 +450,10 @@ async fn a_disabled_version_of_a_key_is_noticed_though_the_store_answers_with_a_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug failing_key_version_is_missed")]
 async fn a_namespace_can_be_deleted_while_a_version_of_its_key_fails() {
     let cluster = fail_under_a_version(Faults::default()).await;
     let reply = cluster.client(0).send("DELETE", "/v2/namespaces/secret", "").await;
-    assert!(reply.is_ok_and(|it| it.status == 200), "known bug failing_key_version_is_missed");
+    assert!(reply.is_ok_and(|it| it.status == 200));
 }
 
 #[tokio::test]
@@ -468,21 +466,7 @@ async fn a_disabled_version_of_a_key_is_noticed_though_each_503_is_slow() {
 }
 
 #[tokio::test]
-async fn rows_are_not_served_for_long_under_a_key_whose_canary_alone_keeps_failing() {
-    let cluster = start(1).await;
-    let client = cluster.client(0);
-    create(&client, "secret", "key-1").await;
-    let canary = cluster.objects("canaries/").await.unwrap().pop_first().unwrap().0;
-    let key_contains = canary.rsplit('/').next().unwrap().into();
-    let all = Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
-    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
-    until_true("it is shut", async || status_of_query(&client, "secret").await == 424).await;
-    revoke(&cluster, &[]).await;
-    until_true("it is back", async || status_of_query(&client, "secret").await == 200).await;
-}
-
-#[tokio::test]
-async fn a_namespace_whose_key_the_store_refuses_with_a_503_gets_a_424_and_can_be_deleted() {
+async fn a_namespace_whose_key_the_store_refuses_with_a_503_gets_a_503_and_can_be_deleted() {
     let cluster = start(1).await;
     let client = cluster.client(0);
     cluster.indexer(0).terminate().await;
@@ -491,8 +475,8 @@ async fn a_namespace_whose_key_the_store_refuses_with_a_503_gets_a_424_and_can_b
     }
     let (quirks, revoked_keys) = (vec![Quirk::FailsUnderKeys], vec!["key-1".into()]);
     cluster.set_faults(&Faults { quirks, revoked_keys, ..Faults::default() }).await.unwrap();
-    until_true("it is shut", async || status_of_query(&client, "kept").await != 200).await;
-    assert_eq!(status_of_query(&client, "kept").await, 424);
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    assert_eq!(client.query("kept", &page_from(0)).await.unwrap().status, 503);
     client.send("DELETE", "/v2/namespaces/doomed", "").await.unwrap().ok().unwrap();
     revoke(&cluster, &[]).await;
     until_true("it is back", async || status_of_query(&client, "kept").await == 200).await;
@@ -516,21 +500,6 @@ async fn no_value_of_a_refused_first_write_is_stored_without_its_key() {
             object.status == 200 && !String::from_utf8_lossy(&object.body).contains("confidential")
         );
     }
-}
-
-#[tokio::test]
-async fn a_key_that_is_known_to_fail_is_not_tried_again_for_each_request() {
-    let cluster = start(1).await;
-    let client = cluster.client(0);
-    create(&client, "secret", "key-1").await;
-    let canary = cluster.objects("canaries/").await.unwrap().pop_first().unwrap().0;
-    let key_contains = canary.rsplit('/').next().unwrap().into();
-    let all = Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
-    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
-    let is_shut = async || gauge(&client, "freshet_revoked_namespaces_total").await > Some(0.0);
-    until_true("it is shut", is_shut).await;
-    let first_write = json!({"upsert_rows": [{"id": 1}], "encryption": under("key-1")});
-    assert_eq!(client.write("new", &first_write).await.unwrap().status, 424);
 }
 
 #[tokio::test]

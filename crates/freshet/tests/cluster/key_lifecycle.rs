@@ -377,16 +377,22 @@ async fn a_row_that_is_deleted_before_it_is_indexed_is_not_billed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug deleted_rows_still_fill_quota")]
 async fn a_large_row_that_is_deleted_is_not_billed() {
     let tenants = Tenants::start().await;
     let client = tenants.cluster.client(0);
     index_one_large_row_among_small_ones(&client).await;
     let post = async |path, body| send(&client, "POST", path, body).await.ok().unwrap();
     post("/v2/namespaces/a-1", r#"{"deletes":[0]}"#).await;
-    let reply = post("/v2/namespaces/a-1/query", r#"{"top_k":1}"#).await;
-    let billed = reply["billing"]["billable_logical_bytes_queried"].as_u64().unwrap();
-    assert!(billed < 100_000, "known bug deleted_rows_still_fill_quota");
+    for _ in 0..2 {
+        let all = r#"{"top_k":1000,"include_attributes":true}"#;
+        let billing = post("/v2/namespaces/a-1/query", all).await["billing"].take();
+        let billed = billing["billable_logical_bytes_queried"].as_u64().unwrap();
+        assert!(
+            billed < 100_000 && billed == billing["billable_logical_bytes_returned"],
+            "{billing}"
+        );
+        tenants.cluster.restart_nodes(|node| node.wipe().unwrap()).await;
+    }
 }
 
 #[tokio::test]

@@ -131,7 +131,12 @@ async fn a_process_whose_session_token_has_expired_exits_at_its_start() {
 async fn a_purge_is_never_said_to_be_done_once_the_bucket_keeps_versions() {
     for location in ["s3://freshet/versioned", "gs://freshet/versioned"] {
         let server = Server::start().await;
-        let cluster = Cluster::start_on(Some(server.at(location)), 1, &["--grace=500"]).await;
+        let cluster = Cluster::start_on(
+            Some(server.at(location)),
+            1,
+            &["--grace=500", "--soft-delete-is-off"],
+        )
+        .await;
         let (client, mut table) = (cluster.client(0), Table::new("cases", 4));
         table.upsert(&client, 0..10, 1).await;
         let purge = async |method, body: &'static str| {
@@ -207,12 +212,22 @@ async fn no_erasure_is_certified_beside_versions_that_were_kept_while_nobody_wro
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known bug purge_is_blind")]
 async fn no_erasure_is_certified_beside_versions_that_google_has_not_named() {
     let server = Server::start().await;
     let cluster = once_versioned(&server, "gs://freshet/once", false).await;
     let ran = crate::tool::tool(&cluster, "erase --prefix cases").await;
-    assert!(!ran.stdout.contains("erased cases"), "known bug purge_is_blind");
+    assert!(!ran.stdout.contains("erased cases"));
+    ran.failed("--soft-delete-is-off");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_on_google_is_certified_once_the_operator_says_that_soft_delete_is_off() {
+    let server = Server::start().await;
+    let flags = ["--grace=500", "--purge-within=40s", "--soft-delete-is-off"];
+    let cluster = Cluster::start_on(Some(server.at("gs://freshet/plain")), 1, &flags).await;
+    Table::new("cases", 4).upsert(&cluster.client(0), 0..10, 1).await;
+    let ran = crate::tool::tool(&cluster, "erase --prefix cases").await.ok();
+    assert!(ran.stdout.contains("erased cases"), "{ran:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

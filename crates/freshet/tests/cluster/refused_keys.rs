@@ -54,7 +54,7 @@ async fn a_prefix_leaves_out_a_damaged_hold_too() {
 }
 
 #[tokio::test]
-async fn a_first_write_gets_a_424_if_only_its_key_fails_and_a_503_if_plain_writes_fail_too() {
+async fn a_first_write_gets_a_424_only_if_the_store_refuses_its_key() {
     let status_with = async |faults: Faults| {
         let cluster = start(1).await;
         cluster.set_faults(&faults).await.unwrap();
@@ -65,10 +65,11 @@ async fn a_first_write_gets_a_424_if_only_its_key_fails_and_a_503_if_plain_write
     let all =
         Profile { key_contains: "canaries/".into(), unavailable_share: 1.0, ..Profile::default() };
     let statuses = futures::join!(
+        status_with(Faults { revoked_keys: vec!["key-1".into()], ..Faults::default() }),
         status_with(Faults { quirks, revoked_keys, ..Faults::default() }),
         status_with(Faults { all, ..Faults::default() }),
     );
-    assert_eq!(statuses, (424, 503));
+    assert_eq!(statuses, (424, 503, 503));
 }
 
 #[tokio::test]
@@ -84,8 +85,7 @@ async fn a_first_write_outlasts_a_hiccup_of_the_key_service() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug old_canary_shuts_sound_namespace")]
-async fn a_canary_under_a_disabled_version_does_not_shut_a_newer_namespace_for_good() {
+async fn a_disabled_version_does_not_shut_a_namespace_that_has_nothing_under_it() {
     let cluster = start(1).await;
     let client = cluster.client(0);
     let table = create(&client, "sound", "key-1").await;
@@ -94,8 +94,10 @@ async fn a_canary_under_a_disabled_version_does_not_shut_a_newer_namespace_for_g
         cluster.control().send("PUT", &path, "").await.unwrap().ok().unwrap();
     }
     revoke(&cluster, &["old-version"]).await;
-    until_true("it is shut", async || status_of_query(&client, "sound").await == 424).await;
-    let is_back = async || status_of_query(&client, "sound").await == 200;
-    until_true("it is back: known bug old_canary_shuts_sound_namespace", is_back).await;
+    for _ in 0..25 {
+        assert_eq!(status_of_query(&client, "sound").await, 200);
+        crate::fixture::pause(1000).await;
+    }
+    cluster.restart_nodes(|_| ()).await;
     table.check(&client).await;
 }

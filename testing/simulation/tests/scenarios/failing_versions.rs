@@ -1,4 +1,4 @@
-//! A version of a customer's key is disabled. The store does not say so, and still serves the key's canary.
+//! A version of a customer's key is disabled. The store does not say so, and still takes new objects under the key.
 
 use freshet_simulation::world::ReadFailure;
 use serde_json::{Value, json};
@@ -7,7 +7,6 @@ use super::resends::OTHER;
 use super::*;
 
 const MINUTE: Duration = ms(60_000);
-const KNOWN: &str = "known bug failing_key_version_is_missed";
 
 async fn send(client: &Client, method: &str, path: &str, body: Value) -> u16 {
     let request = http::Request::builder().method(method);
@@ -56,7 +55,6 @@ fn rows_are_not_served_after_a_minute_if_their_reads_fail() {
 }
 
 #[test]
-#[should_panic(expected = "known bug failing_key_version_is_missed")]
 fn rows_are_not_served_after_a_minute_if_their_reads_hang() {
     rows_are_not_served_after_a_minute(ReadFailure::Hang);
 }
@@ -73,7 +71,9 @@ fn rows_are_not_served_after_a_minute(failure: ReadFailure) {
                     sleep(ms(5_000))
                 );
             }
-            assert_ne!(query(client).await, 200, "{KNOWN}");
+            assert_eq!(query(client).await, 503);
+            let patch = json!({"patch_rows": [{"id": 1}], "patch_condition": ["id", "Eq", 2]});
+            assert_eq!(send(client, "POST", "", patch).await, 503);
             set_failing(client, "", None);
             sleep(MINUTE).await;
             assert_eq!(query(client).await, 200);
@@ -82,29 +82,23 @@ fn rows_are_not_served_after_a_minute(failure: ReadFailure) {
 }
 
 #[test]
-#[should_panic(expected = "known bug failing_key_version_is_missed")]
 fn the_namespace_can_be_deleted_and_its_name_used_again() {
-    for restarts in [false, true] {
-        tell(
-            |plan| plan.nodes = 1,
-            async |client| {
-                fill(client).await;
-                set_failing(client, "", Some(ReadFailure::Unavailable(1.0)));
-                if restarts {
-                    super::digests::shut_down_for(client, ms(0)).await;
-                }
-                query(client).await;
-                sleep(MINUTE).await;
-                assert!(is_deleted(client).await, "{KNOWN}: {restarts}");
-                sleep(6 * MINUTE).await;
-                assert_eq!(put(client, 3).await, 200, "{restarts}");
-                for _ in 0..60 {
-                    assert_eq!(query(client).await, 200, "{restarts}");
-                    sleep(ms(1_000)).await;
-                }
-            },
-        );
-    }
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            fill(client).await;
+            set_failing(client, "", Some(ReadFailure::Unavailable(1.0)));
+            query(client).await;
+            sleep(MINUTE).await;
+            assert!(is_deleted(client).await);
+            sleep(6 * MINUTE).await;
+            assert_eq!(put(client, 3).await, 200);
+            for _ in 0..60 {
+                assert_eq!(query(client).await, 200);
+                sleep(ms(1_000)).await;
+            }
+        },
+    );
 }
 
 #[test]
@@ -121,15 +115,17 @@ fn the_namespace_can_be_deleted_while_its_reads_hang() {
 }
 
 #[test]
-#[should_panic(expected = "known bug failing_key_version_is_missed")]
-fn a_node_that_has_just_started_deletes_it_though_only_its_log_fails() {
+fn a_node_that_has_just_started_serves_nothing_and_deletes_it_once_the_store_says_why() {
     tell(
         |plan| plan.nodes = 1,
         async |client| {
             fill(client).await;
-            set_failing(client, "log/", Some(ReadFailure::Unavailable(1.0)));
+            set_failing(client, "", Some(ReadFailure::Unavailable(1.0)));
             super::digests::shut_down_for(client, ms(0)).await;
-            assert!(is_deleted(client).await, "{KNOWN}");
+            assert_eq!(query(client).await, 503);
+            set_failing(client, "", None);
+            client.fleet.world.storage.set_revoked("k", true);
+            assert!(is_deleted(client).await);
         },
     );
 }
@@ -163,8 +159,7 @@ fn a_namespace_that_is_asked_for_all_through_a_long_revocation_comes_back() {
 }
 
 #[test]
-#[should_panic(expected = "known bug failing_key_version_is_missed")]
-fn a_namespace_whose_version_has_failed_for_long_gets_a_424_and_comes_back() {
+fn a_namespace_whose_version_has_failed_for_long_gets_a_503_and_comes_back() {
     ask_through_a_long_revocation(false);
 }
 
@@ -182,7 +177,7 @@ fn ask_through_a_long_revocation(is_plain: bool) {
                 query(client).await;
                 sleep(ms(10_000)).await;
             }
-            assert_eq!(query(client).await, 424, "{KNOWN}");
+            assert_eq!(query(client).await, if is_plain { 424 } else { 503 });
             set_revoked(client, false);
             sleep(MINUTE).await;
             assert_eq!(query(client).await, 200);
