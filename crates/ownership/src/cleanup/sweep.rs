@@ -38,7 +38,6 @@ use crate::peer::{self, Message};
 use crate::registry::Registry;
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::places::CONCURRENT_SWEEPS;
-use crate::registry::sweep_order::Urgency;
 
 /// How long a sweep waits for one namespace to open.
 const OPEN_LIMIT: Duration = Duration::from_secs(30);
@@ -107,14 +106,15 @@ impl Sweeper {
         let shortest = MIN_SWEEP_TIME.max(settings.grace * MIN_SWEEP_PAUSES);
         let (count, end) =
             (namespaces.len(), host.now() + shortest.max(settings.collect_within() / 4));
-        let (due, turns) = (self.count_due(&namespaces), &Semaphore::new(CONCURRENT_SWEEPS));
-        let visit = |(rank, (name, markers))| async move {
-            // Only the work that is due, or that a wrong clock may hide, is hurried.
-            let _turn = if rank < due { None } else { Some(turns.acquire().await) };
+        let (hurried, turns) = (self.find_hurried(&namespaces), &Semaphore::new(CONCURRENT_SWEEPS));
+        let due = hurried.iter().filter(|it| **it).count();
+        let visit = |(is_hurried, (name, markers))| async move {
+            let _turn = if is_hurried { None } else { Some(turns.acquire().await) };
             host.now() < end && self.visit_anywhere(name, markers).await
         };
         let width = (due / ROUNDS_FOR_DUE_WORK).clamp(CONCURRENT_SWEEPS, MAX_CONCURRENT_VISITS);
-        let visits = stream::iter(namespaces).enumerate().map(visit).buffer_unordered(width);
+        let visits =
+            stream::iter(hurried.into_iter().zip(namespaces)).map(visit).buffer_unordered(width);
         Ok(visits.filter(|is_done| ready(*is_done)).count().await == count && is_all)
     }
 
@@ -173,7 +173,7 @@ impl Sweeper {
         namespaces
     }
 
-    fn count_due(&self, namespaces: &[(Name, Vec<Marker>)]) -> usize {
+    fn find_hurried(&self, namespaces: &[(Name, Vec<Marker>)]) -> Vec<bool> {
         let (order, now) =
             (self.registry.sweep_order.lock(), self.registry.context.host.wall_time());
         namespaces

@@ -16,8 +16,6 @@ use freshet_storage::paths::Marker;
 pub(crate) enum Urgency {
     /// There is a tail to index or a purge to do.
     Due,
-    /// There may be: a reminder lies further ahead than a purge waits, and a wrong clock may have dated it.
-    Misdated,
     /// There may be, since this node knows nothing of some marker.
     Unknown,
     CanWait,
@@ -76,21 +74,32 @@ impl SweepOrder {
         self.0.retain(|(name, marker), _| present.contains(&(name, *marker)));
     }
 
+    fn known(&self, name: &Name, marker: &Marker, wall_time: i64) -> Option<&Known> {
+        self.0.get(&(name.clone(), marker.id)).filter(|it| it.seen_at <= wall_time)
+    }
+
+    /// Whether work is due, or may be since a wrong clock has dated a reminder. Any reminder among the `markers`
+    /// that is not due lies further ahead than a purge waits.
+    pub fn is_hurried(&self, name: &Name, markers: &[Marker], wall_time: i64) -> bool {
+        let may_be_misdated =
+            |it: &Marker| it.due.is_some() && self.known(name, it, wall_time).is_none();
+        self.rank(name, markers, wall_time).0 == Urgency::Due || markers.iter().any(may_be_misdated)
+    }
+
     /// Namespaces are visited in the order of this. Among equals, the one that was seen last goes last, so
-    /// sweeps that are cut short still come to all. Reminders that can wait are not among the `markers`.
+    /// sweeps that are cut short still come to all.
     pub fn rank(
         &self,
         name: &Name,
         markers: &[Marker],
         wall_time: i64,
     ) -> (Urgency, Option<Instant>) {
-        let known = |marker: &Marker| self.0.get(&(name.clone(), marker.id));
-        let urgency = |marker: &Marker| match known(marker).filter(|it| it.seen_at <= wall_time) {
+        let known = |marker: &Marker| self.known(name, marker, wall_time);
+        let urgency = |marker: &Marker| match known(marker) {
             _ if marker.due.is_some_and(|due| due <= wall_time) => Urgency::Due,
             Some(Known { due: Some(due), .. }) if *due <= wall_time => Urgency::Due,
             Some(_) if marker.due.is_some() => Urgency::Early,
             Some(_) => Urgency::CanWait,
-            None if marker.due.is_some() => Urgency::Misdated,
             None => Urgency::Unknown,
         };
         let last_seen = markers.iter().filter_map(known).map(|known| known.seen).max();
