@@ -32,6 +32,11 @@ The comparison of requests in the bucket crate stays for a 4xx in unknown words,
 - **Dropping caches when a lease runs out.** An outage would then empty them, and the store would recover into a stampede.
 - **Opening a namespace as damaged when its reads get a 5xx,** so that it can be deleted. That is the guess again: in an outage it would drop receipts that are sound.
 
+## What the tests caught
+
+- An empty namespace has a lease at no cost, and that was first taken to show that its key worked. So a write under a revoked key skipped the trial, and got a 503 for a 424.
+- A query that needed a cold block got a 424, and the next was answered from the cache, under a lease that still ran. Any refused read now ends the lease.
+
 ## What it gives up
 
 A store that words a revocation as a 5xx now gets clients a 503 for a 424, keeps the caches, unused, and lets no node open the namespace to delete it.

@@ -16,7 +16,12 @@ A sweep does visit a reminder that lies further ahead than any purge waits. But 
 
 ## Fix
 
-Such a reminder is hurried as due work is, after that, unless this node has left it or seen to it. What a node knows from before its clock was set back does not count.
+Such a reminder is hurried as due work is, unless this node has left it or seen to it. What a node knows from before its clock was set back does not count.
+
+## What failed
+
+The first fix also moved such reminders ahead of the markers that a lost node had left. Reminders for receipts lie that far ahead by right, so they then came before tails that waited to be indexed.
+`visits_get_a_place_in_the_order_in_which_they_began_to_wait` caught it. The order is now as it was.
 
 ## Cost
 

@@ -157,15 +157,17 @@ impl CustomerKeys {
     }
 
     /// Fails unless the store takes writes under `key`. A write that it refuses half way is of unknown outcome, and
-    /// this spares it that. While the namespace has a lease, which shows that the key still works, any earlier trial serves.
+    /// this spares it that. A lease on some object shows that the key still works, and then any earlier trial serves.
     pub(crate) async fn check_writable(
         &self,
         name: &Name,
         key: &Arc<CustomerKey>,
     ) -> Result<(), Error> {
         let tried_at = self.tried.lock().get(key).copied();
+        let has_objects = self.held.lock().get(name).is_some_and(|held| held.sample.is_some());
         match tried_at {
-            Some(at) if self.is_within(KEY_CHECK_INTERVAL, at) || self.has_lease(name, key) => {}
+            Some(_) if has_objects && self.has_lease(name, key) => {}
+            Some(at) if self.is_within(KEY_CHECK_INTERVAL, at) => {}
             _ => self.try_writing(key).await?,
         }
         // Only now, since a client can make up any number of keys, which must not all be watched.

@@ -373,7 +373,12 @@ impl<'a> Loader<'a> {
     ) -> Result<(), Error> {
         Account::note_step();
         let began = self.context.host.now();
-        let Fetched { blocks, from_bucket } = fetch.await.map_err(fetch_failed)?;
+        let fetched = fetch.await.map_err(fetch_failed);
+        if let Err(Error::KeyRefused(_)) = fetched {
+            // Once one request has been told that, none is answered from the caches.
+            self.context.keys.end_lease(self.name);
+        }
+        let Fetched { blocks, from_bucket } = fetched?;
         let took = self.context.host.now() - began;
         // A dry run's reads go on beside the opening, whose time is counted already.
         if self.task == Task::Query {

@@ -176,10 +176,7 @@ impl Sweeper {
     fn find_hurried(&self, namespaces: &[(Name, Vec<Marker>)]) -> Vec<bool> {
         let (order, now) =
             (self.registry.sweep_order.lock(), self.registry.context.host.wall_time());
-        namespaces
-            .iter()
-            .filter(|(name, it)| order.rank(name, it, now).0 <= Urgency::Misdated)
-            .count()
+        namespaces.iter().map(|(name, it)| order.is_hurried(name, it, now)).collect()
     }
 
     fn falls_to_us(&self, name: &Name) -> bool {
