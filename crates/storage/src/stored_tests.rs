@@ -158,6 +158,36 @@ fn an_entry_is_compressed_only_once_the_feature_is_on_and_never_looks_like_a_sea
     assert!(Record::decode(&compressed, POSITION.next()).is_err());
 }
 
+#[test]
+fn f16_vectors_are_logged_in_16_bits_and_read_back_exactly() {
+    let vector = |name, precision| VectorAttribute::new(name, 256, precision, Metric::Cosine);
+    let vectors = vec![vector("short", Precision::F16), vector("long", Precision::F32)];
+    let halves = Schema::new(ScalarType::Uint, vectors, Vec::new());
+    let row = |id: u64, text: &str| {
+        // The last row's numbers are no `f16`s.
+        let number =
+            |it: u64| ((it + id) * (it + 7) % 2003) as f32 / if id < 9 { -64.0 } else { 3.0 };
+        let vectors =
+            std::iter::repeat_n(Vector((0..256).map(number).collect()), 1 + usize::from(id == 0));
+        let text = freshet_model::Value::Scalar(Scalar::String(text.into()));
+        let attributes = vec![(freshet_model::AttributeId(0), text)];
+        Document { id: Id(Scalar::Uint(id)), vectors: vectors.collect(), attributes }
+    };
+    for (name, text) in
+        [("halved-entry", "rent".into()), ("halved-wordy-entry", "rent ".repeat(500))]
+    {
+        let changes =
+            Changes { upserts: (0..10).map(|id| row(id, &text)).collect(), deletes: vec![] };
+        let record = Record::Entry(Entry { changes, ..entry() });
+        assert_eq!(record.encode_halved(&schema()), None);
+        let stored = record.encode_halved(&halves).unwrap();
+        assert!(stored.len() < 9 * 512 + 2 * 1024 + 1024, "{}", stored.len());
+        for stored in [fixture(name, &stored), stored.to_vec()] {
+            assert_eq!(Record::decode(&stored, POSITION).as_ref(), Ok(&record));
+        }
+    }
+}
+
 /// Copies of `value`, each with one more field in one of its maps, and the path to that map.
 fn with_a_new_field(value: &rmpv::Value) -> Vec<(String, rmpv::Value)> {
     use rmpv::Value::{Array, Map};

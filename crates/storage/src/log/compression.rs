@@ -23,7 +23,11 @@ impl Compressed {
     /// `None` unless it saves an eighth of `plain`, which is the stored form of an entry with `changes`.
     pub fn new(plain: &[u8], changes: &Changes) -> Option<Self> {
         let vectors = changes.upserts.iter().flat_map(|document| document.vectors.iter());
-        let vector_bytes: usize = vectors.map(|(_, vector)| size_of_val(&*vector.0)).sum();
+        Self::beside_vectors(plain, vectors.map(|(_, vector)| size_of_val(&*vector.0)).sum())
+    }
+
+    /// The same, given how much of it is vectors.
+    pub fn beside_vectors(plain: &[u8], vector_bytes: usize) -> Option<Self> {
         if plain.len() < MIN_BYTES || vector_bytes > plain.len() / 4 * 3 {
             return None;
         }

@@ -11,6 +11,7 @@ use freshet_format::{Damaged, DecodeError, Feature, encoding, packed};
 use freshet_model::{Changes, Error, Name, Schema};
 use serde::{Deserialize, Serialize};
 
+use super::halves::Halved;
 use crate::errors::{damaged, unreachable};
 use crate::features;
 use crate::head::claims::{Claims, Stamp};
@@ -106,6 +107,7 @@ pub(super) enum Form {
     SealOf(NameHash, Position),
     #[cfg(not(feature = "without-compressed-log"))]
     Compressed(super::compression::Compressed),
+    Halved(Halved),
 }
 
 impl Stored for Form {
@@ -113,7 +115,12 @@ impl Stored for Form {
     const FEATURES: &[Feature] = features::ALL;
 
     fn required_features(&self) -> Vec<Feature> {
-        if self.is_plain() { Vec::new() } else { vec![features::COMPRESSED_LOG] }
+        match self {
+            Self::Entry(_) | Self::Seal(_) | Self::SealOf(..) => Vec::new(),
+            Self::Halved(_) => vec![features::FORMAT_8],
+            #[cfg(not(feature = "without-compressed-log"))]
+            Self::Compressed(_) => vec![features::COMPRESSED_LOG],
+        }
     }
 }
 
@@ -127,6 +134,7 @@ impl Form {
         match self {
             #[cfg(not(feature = "without-compressed-log"))]
             Self::Compressed(compressed) => compressed.plain_bytes(),
+            Self::Halved(halved) => 2 * halved.vector_bytes(),
             _ => 0,
         }
     }
@@ -139,13 +147,18 @@ impl Form {
         let mut namespace = None;
         let record = match self {
             Self::Entry(entry) => Record::Entry(entry),
+            Self::Halved(halved) => Record::Entry(halved.into_entry()?),
             Self::Seal(position) => Record::Seal(position),
             Self::SealOf(hash, position) => {
                 namespace = Some(hash);
                 Record::Seal(position)
             }
             #[cfg(not(feature = "without-compressed-log"))]
-            Self::Compressed(compressed) => envelope::decode(&compressed.expand()?)?,
+            Self::Compressed(compressed) => match envelope::decode(&compressed.expand()?)? {
+                Self::Entry(entry) => Record::Entry(entry),
+                Self::Halved(halved) => Record::Entry(halved.into_entry()?),
+                _ => return Err(Damaged::new("what is compressed is no entry").into()),
+            },
         };
         if let Record::Entry(entry) = &record {
             namespace = entry.namespace;
@@ -194,6 +207,20 @@ impl Record {
             return encode_entry(&Form::Compressed(compressed));
         }
         plain
+    }
+
+    /// For `format-8`: the form in which `f16` vectors take 16 bits, unless it has too few. `schema` is the one after it.
+    pub fn encode_halved(&self, schema: &Schema) -> Option<Bytes> {
+        let Self::Entry(entry) = self else { return None };
+        let halved = Halved::new(entry, schema)?;
+        let (vector_bytes, plain) = (halved.vector_bytes(), encode_entry(&Form::Halved(halved)));
+        #[cfg(not(feature = "without-compressed-log"))]
+        if let Some(compressed) =
+            super::compression::Compressed::beside_vectors(&plain, vector_bytes)
+        {
+            return Some(encode_entry(&Form::Compressed(compressed)));
+        }
+        Some(plain)
     }
 
     /// The record that `bytes` hold, provided that it was written for the `expected` slot.

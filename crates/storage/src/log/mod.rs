@@ -8,6 +8,7 @@
 #[cfg(not(feature = "without-compressed-log"))]
 mod compression;
 mod entry;
+mod halves;
 mod listed;
 mod onward;
 mod replay;

@@ -17,6 +17,7 @@ use freshet_host::{Lane, Task};
 use freshet_model::{Error, WriteOutcome};
 use freshet_search::Chunk;
 use freshet_storage::errors::damaged;
+use freshet_storage::features::FORMAT_8;
 use freshet_storage::head::life::Filling;
 use freshet_storage::head::{Contents, SavedHead};
 use freshet_storage::log::{Entry, LOOKAHEAD_SLOTS, NameHash, Record};
@@ -134,12 +135,14 @@ async fn append(
     let (started, written_at) = (host.now(), draft.written_at);
     let (view, namespace) = (tenure.context.cluster.view(), Some(NameHash::of(&tenure.name)));
     let claim = tenure.claims.stamp();
+    let halving = view.roster.is_on(FORMAT_8).then(|| schema.clone());
     let (entry, body, changes) = host
         .compute(Lane::Write, move || {
             let entry = Entry { namespace, claim, ..draft.into_entry() };
             let tail_entry = TailEntry::of(&entry, started);
             let record = Record::Entry(entry);
-            let body = record.encode_for(&view.roster);
+            let halved = halving.and_then(|schema| record.encode_halved(&schema));
+            let body = halved.unwrap_or_else(|| record.encode_for(&view.roster));
             let Record::Entry(Entry { changes, .. }) = record else { unreachable!("built above") };
             (tail_entry, body, changes)
         })
