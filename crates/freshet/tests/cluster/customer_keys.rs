@@ -386,7 +386,12 @@ async fn a_revoked_key_does_not_make_a_poll_say_that_a_finished_copy_has_failed(
     }
     until_true("the key is refused", async || status_of_query(&client, "copy").await == 424).await;
     until_true("the poll ends", async || poll(1).await["status"] == "finished").await;
-    assert_eq!(poll(1).await["result"]["success"]["rows_affected"], 500);
+    let ended = poll(1).await;
+    assert_eq!(ended["result"]["success"]["rows_affected"], 500);
+    assert_eq!(
+        (&ended["token"], &ended["type"]),
+        (&started["token"], &json!("copy_from_namespace"))
+    );
 }
 
 #[tokio::test]
