@@ -135,6 +135,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Listing, revoking and limiting keys](key-lifecycle.md)
 - [One record for each request: the audit log, usage and slow queries](request-records.md)
 - [Usage is counted at the commit, and each row's size is stored](usage-at-the-commit.md)
+- [Ties and scores in a fusion, half floats in the log, and three assumptions about stores](fusion-ties-and-small-gaps.md)
 - [Proof of erasure, and sizes in the list call](erasure.md)
 - [Leads about undoing, purges and backups](leads-of-undo-and-backups.md)
 - [Leads about keys, tenants and the audit log](leads-of-keys.md)

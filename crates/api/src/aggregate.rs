@@ -19,6 +19,7 @@ type Call<'a> = Elements<&'a RawValue, 3>;
 pub fn parse_aggregates(
     Members(entries): AggregateBody<'_>,
     group_by: Option<&RawValue>,
+    offset: u64,
     limit: Option<usize>,
 ) -> Result<OutputRequest, Error> {
     if entries.is_empty() {
@@ -44,7 +45,11 @@ pub fn parse_aggregates(
     if let Some(label) = labels.iter().find(|label| excerpt(label).len() < label.len()) {
         refuse!("with `group_by`, the label `{}` is too long", excerpt(label));
     }
-    let groups = GroupRequest { keys, limit: limit.unwrap_or(MAX_QUERY_ROWS) };
+    let offset = match usize::try_from(offset) {
+        Ok(offset) if offset <= MAX_QUERY_ROWS - limit.unwrap_or(1) => offset,
+        _ => refuse!("`offset` plus the limit may be at most {MAX_QUERY_ROWS}"),
+    };
+    let groups = GroupRequest { keys, offset, limit: limit.unwrap_or(MAX_QUERY_ROWS - offset) };
     Ok(OutputRequest::Aggregates(aggregates, Some(groups)))
 }
 

@@ -92,9 +92,11 @@ pub fn render_ending(status: u16, reply: &[u8], finished_at: i64) -> Vec<u8> {
 }
 
 /// The reply to a poll of a copy, which is running unless it has an [`ending`](render_ending).
-pub fn render_poll(started_at: i64, ending: Option<&[u8]>) -> Vec<u8> {
+pub fn render_poll(token: &str, started_at: i64, ending: Option<&[u8]>) -> Vec<u8> {
     let ending = ending.and_then(|it| serde_json::from_slice(it).ok()).map(Value::Object);
     let mut reply = ending.unwrap_or_else(|| json!({"status": "running"}));
+    reply["token"] = token.into();
+    reply["type"] = "copy_from_namespace".into();
     reply["start_time"] = format_datetime(started_at).to_string().into();
     reply.to_string().into_bytes()
 }

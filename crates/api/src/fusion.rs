@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use freshet_model::request::limits::MAX_SUBQUERIES;
+use freshet_model::request::limits::{MAX_COMPUTED, MAX_SUBQUERIES};
 use freshet_model::request::{ComputeRequest, OutputRequest, PerGroup, Subquery};
 use freshet_model::{Answer, Computed, Error, Id, Measure, Name, Row, refuse};
 use serde::Deserialize;
@@ -82,6 +82,7 @@ impl Fusion {
             }
             fusion.weights[..weights.len()].copy_from_slice(&weights);
         }
+        share_computed_scores(queries)?;
         for query in queries {
             query.is_fused = true;
             if let (OutputRequest::Rows { computed, .. }, Some(per)) = (&mut query.output, &per) {
@@ -95,7 +96,7 @@ impl Fusion {
     pub(crate) fn fuse(&self, answers: &[Answer]) -> Answer {
         let mut found: BTreeMap<_, (Row, f64)> = BTreeMap::new();
         for (answer, weight) in answers.iter().zip(self.weights) {
-            for (row, rank) in answer.rows().iter().zip(1u32..) {
+            for (row, rank) in answer.rows().iter().zip(answer.ranks()) {
                 let entry = found.entry(identity(row)).and_modify(|(whole, _)| join(whole, row));
                 let (_, score) = entry.or_insert_with(|| (row.clone(), 0.0));
                 *score += weight / (self.rank_constant + f64::from(rank));
@@ -120,6 +121,28 @@ impl Fusion {
                 .collect(),
         )
     }
+}
+
+/// Has every query compute the scores and distances that any does, so that no fused row lacks one. A highlight stays
+/// with its query, since it shows why that found the row.
+fn share_computed_scores(queries: &mut [Subquery]) -> Result<(), Error> {
+    let mut shared = BTreeMap::new();
+    for query in &*queries {
+        let OutputRequest::Rows { computed, .. } = &query.output else { continue };
+        let scores = computed.iter().filter(|it| !matches!(it.1, ComputeRequest::Highlight(..)));
+        shared.extend(scores.cloned());
+    }
+    if shared.len() > MAX_COMPUTED {
+        refuse!("fused queries may together compute at most {MAX_COMPUTED} scores and distances");
+    }
+    for query in queries {
+        let OutputRequest::Rows { computed, .. } = &mut query.output else { continue };
+        let lacking = shared.iter().filter(|(name, _)| computed.iter().all(|it| it.0 != **name));
+        let lacking = Vec::from_iter(lacking.map(|(name, it)| (name.clone(), it.clone())));
+        computed.extend(lacking);
+        computed.sort_by(|left, right| left.0.cmp(&right.0));
+    }
+    Ok(())
 }
 
 /// Rows of different namespaces are different rows, even if they have one id.

@@ -1,6 +1,6 @@
 //! The bodies of queries, multi-queries and recall measurements.
 
-use freshet_governor::release;
+use freshet_governor::{hold, release};
 use freshet_model::request::limits::{
     MAX_ATTRIBUTES, MAX_GROUND_TRUTH_ROWS, MAX_KEYS, MAX_QUERY_BYTES, MAX_QUERY_ROWS,
     MAX_RECALL_SAMPLES, MAX_SUBQUERIES, RESIDENT_PER_QUERY_BYTE,
@@ -177,7 +177,14 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     if queries.is_empty() {
         refuse!("`queries` must hold 1 to {MAX_SUBQUERIES} queries");
     }
-    let parse = |raw| parse_part::<Object<QueryBody>>("queries", raw)?.0.into_subquery();
+    // Each query of a fusion gets a copy of what the others compute.
+    let copies = if fusing.is_some() { queries.len() as u64 } else { 0 };
+    let parse = |raw| {
+        let Object::<QueryBody>(query) = parse_part("queries", raw)?;
+        let computed_bytes = query.compute_attributes.map_or(0, |it| it.get().len() as u64);
+        hold(copies * computed_bytes * RESIDENT_PER_QUERY_BYTE);
+        query.into_subquery()
+    };
     let mut queries: Vec<Subquery> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
     queries.iter_mut().for_each(|query| query.is_page |= is_page);
     let fusion = fusing.map(|(raw, offset, limit)| Fusion::parse(raw, &mut queries, offset, limit));
@@ -256,12 +263,15 @@ impl QueryBody<'_> {
         let recall_target = parse_recall_target(self.recall_target)?;
         let (limit, per) = self.row_limit()?;
         let is_page = self.offset.is_some() || self.after.is_some();
+        let skipped_groups = self.group_by.and_then(|_| self.offset.take()?).unwrap_or(0);
         let output = match (self.aggregate_by.take(), self.first_row_field()) {
             (Some(_), Some(field)) => refuse!("`aggregate_by` cannot be used with `{field}`"),
             (Some(_), None) if per.is_some() => {
                 refuse!("`aggregate_by` cannot be used with `limit.per`")
             }
-            (Some(aggregates), None) => parse_aggregates(aggregates, self.group_by, limit)?,
+            (Some(aggregates), None) => {
+                parse_aggregates(aggregates, self.group_by, skipped_groups, limit)?
+            }
             (None, _) if self.group_by.is_some() => refuse!("`group_by` needs `aggregate_by`"),
             (None, _) => self.into_rows(limit, per)?,
         };

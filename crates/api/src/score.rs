@@ -48,8 +48,11 @@ fn parse_clause(raw: &RawValue, depth: usize, count: &mut usize) -> Result<Score
             let keywords = parse_keywords("rank_by", text, parts.get(3).copied())?;
             Ok(ScoreRequest::Bm25(name.into(), keywords))
         }
-        (Some(function @ ("Sum" | "Max")), None, [_, list]) => {
-            let Elements(list): Parts = parse_part("rank_by", list)?;
+        (Some(function @ ("Sum" | "Max")), None, [_, operands @ ..]) if !operands.is_empty() => {
+            let Elements(list): Parts = match operands {
+                [list] => parse_part("rank_by", list)?,
+                several => Elements(several.to_vec()),
+            };
             let list = list.into_iter().map(inner).collect::<Result<_, _>>()?;
             Ok(if function == "Sum" { ScoreRequest::Sum(list) } else { ScoreRequest::Max(list) })
         }

@@ -80,17 +80,19 @@ impl BackgroundCopies {
         Ok(reply)
     }
 
-    /// Says how the copy that has this `token` stands.
+    /// Says how the copy that has this `token` stands. It was polled at `path`.
     pub(crate) async fn poll(
         self: &Arc<Self>,
         request: Request,
         token: &Token,
+        path: &str,
     ) -> Result<Reply, Reply> {
         self.make_room(request.tenant, token)?;
         let mut ending = self.see_through(request, token.clone(), None);
         let ended = async { ending.wait_for(Option::is_some).await.ok()?.clone() };
         let ending = self.router.owner.host.timeout(POLL_WAIT, ended).await.ok().flatten();
-        Ok(Reply::ok(api::render_poll(token.issued_ms, ending.transpose()?.as_deref())))
+        let text = path.rsplit('/').next().unwrap_or_default();
+        Ok(Reply::ok(api::render_poll(text, token.issued_ms, ending.transpose()?.as_deref())))
     }
 
     /// Refuses at once what no owner would accept.

@@ -175,6 +175,9 @@ fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, 
         ("/v1", "/_debug/purge_cache", _) => (Method::GET, Operation::PurgeCache),
         ("/v2", "/async", _) => (Method::POST, Operation::StartCopy),
         ("/v1", "/undelete", _) => (Method::POST, Operation::Undelete),
+        ("/v1", "/operations", "GET") => {
+            return Err(freshet_model::request::unsupported("listing operations").into());
+        }
         ("/v1", _, _) if action.starts_with(OPERATIONS) => return Err(wrong_method()),
         _ => return Err(no_such_call()),
     };

@@ -294,3 +294,54 @@ async fn the_namespaces_that_could_not_be_ranked_are_named() {
         assert_eq!((status, &reply["lacking"]), (200, &lacking), "{query}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn fusions_groups_and_short_forms_are_alike_in_one_namespace_and_across() {
+    let network = Network::start(features::ALL).await;
+    let row = |id: usize| {
+        let text = ["notice", "rent due"][id % 2];
+        json!({"id": id, "vector": [id, 1], "text": text, "year": id})
+    };
+    let rows = Vec::from_iter((0..6).map(row));
+    network
+        .write("cases", json!({"upsert_rows": rows, "distance_metric": "euclidean_squared"}))
+        .await;
+    for path in ["/v2/namespaces/cases/query", "/v2/query"] {
+        let ask = async |mut query: Value| {
+            if path == "/v2/query" {
+                query["namespaces"] = json!(["cases"]);
+            }
+            let (status, reply) = network.post(path, &query).await;
+            assert_eq!(status, 200, "{reply}");
+            reply
+        };
+        let fuse = async |queries: Value, shown: &str| {
+            let reply = ask(json!({"queries": queries, "rerank_by": ["RRF"]})).await;
+            Value::from_iter(
+                reply["results"][0]["rows"].as_array().unwrap().iter().map(|it| it[shown].clone()),
+            )
+        };
+        let near = json!({"rank_by": ["vector", "kNN", [5, 1]], "limit": 6});
+        let tied = json!({"rank_by": ["year", "Gte", 0], "limit": 6});
+        assert_eq!(fuse(json!([near, tied]), "id").await, json!([5, 4, 3, 2, 1, 0]));
+
+        let computed = json!({"far": ["vector", "VectorDist", [0, 1]]});
+        let near = json!({"rank_by": ["vector", "kNN", [0, 1]], "limit": 1, "compute_attributes": computed});
+        let words = json!({"rank_by": ["text", "BM25", "rent"], "limit": 2});
+        assert_eq!(fuse(json!([near, words]), "far").await, json!([0.0, 1.0, 9.0]));
+
+        for (offset, years, remain) in
+            [(1, vec![1, 2], true), (5, vec![5], false), (9, vec![], false)]
+        {
+            let page = json!({"aggregate_by": {"n": ["Count"]}, "group_by": ["year"], "offset": offset, "limit": 2});
+            let reply = ask(page).await;
+            let groups = Value::from_iter(years.iter().map(|year| json!({"year": year, "n": 1})));
+            assert_eq!(
+                (&reply["aggregation_groups"], reply["groups_remaining"] == true),
+                (&groups, remain)
+            );
+        }
+        let best = ask(json!({"rank_by": ["Max", 0, ["Attribute", "year"]], "limit": 1})).await;
+        assert_eq!(best["rows"][0]["id"], 5);
+    }
+}

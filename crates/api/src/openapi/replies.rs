@@ -170,7 +170,9 @@ fn background_copy() -> Value {
         ("detail", named("Error"), "And the reply."),
     ]);
     let success = record([("success", named("Written"), "What it wrote.")]);
-    object(&["status", "start_time"], [
+    object(&["token", "type", "status", "start_time"], [
+        ("token", string(), "That which was polled."),
+        ("type", one_of(&["copy_from_namespace"]), "What it does."),
         ("status", one_of(&["running", "finished"]), "How it stands."),
         ("start_time", time(), "When it was started."),
         ("finish_time", time(), "Only once it has finished."),

@@ -32,7 +32,9 @@ pub enum AggregateRequest {
 pub struct GroupRequest {
     /// At least one, each with its label.
     pub keys: Vec<(String, GroupKey)>,
-    /// The most groups.
+    /// How many groups to skip. They are found like the others, and dropped from the final answer.
+    pub offset: usize,
+    /// The most groups after those.
     pub limit: usize,
 }
 
@@ -52,7 +54,7 @@ pub(super) fn bind_aggregates(
 ) -> Result<Output, Error> {
     let bind = |(label, it): &(String, AggregateRequest)| Ok((label.clone(), it.bind(schema)?));
     let aggregates = aggregates.iter().map(bind).collect::<Result<_, Error>>()?;
-    let Some(GroupRequest { keys, limit }) = groups else {
+    let Some(GroupRequest { keys, offset, limit }) = groups else {
         return Ok(Output::Aggregates(aggregates));
     };
     let bind = |(label, key): &(String, GroupKey)| {
@@ -65,7 +67,7 @@ pub(super) fn bind_aggregates(
         Ok((label.clone(), term))
     };
     let keys = keys.iter().map(bind).collect::<Result<_, Error>>()?;
-    Ok(Output::Groups(Grouping { keys, aggregates, limit: *limit }))
+    Ok(Output::Groups(Grouping { keys, aggregates, limit: offset + limit }))
 }
 
 impl AggregateRequest {

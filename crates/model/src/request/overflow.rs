@@ -18,10 +18,15 @@ impl QueryRequest {
         self.0.iter().take_while(|query| !query.is_probe).count()
     }
 
-    /// Checks its final `answers`, and drops those of its probes. The sum of one part may overflow
-    /// though that of all does not.
+    /// Checks its final `answers`, and drops those of its probes, and the groups before an offset. The sum of one
+    /// part may overflow though that of all does not.
     pub fn finish(&self, answers: &mut Vec<Answer>) -> Result<(), Error> {
-        for (query, answer) in self.0.iter().zip(&*answers) {
+        for (query, answer) in self.0.iter().zip(answers.iter_mut()) {
+            if let (OutputRequest::Aggregates(_, Some(page)), Answer::Groups { groups, .. }) =
+                (&query.output, &mut *answer)
+            {
+                groups.drain(..page.offset.min(groups.len()));
+            }
             let is_infinite =
                 |it: &Aggregated| matches!(it, Aggregated::Float(it) if !it.is_finite());
             if let Some((label, _)) = answer.aggregated().find(|(_, it)| is_infinite(it)) {

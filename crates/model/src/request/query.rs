@@ -31,7 +31,7 @@ pub struct Subquery {
     pub is_page: bool,
     /// What to return.
     pub output: OutputRequest,
-    /// Whether its rows go into a fusion, which keeps their order but not their scores.
+    /// Whether its rows go into a fusion, which keeps their ranks but not their scores.
     pub is_fused: bool,
     /// Whether it only [guards another](QueryRequest::with_probes), and is no part of the reply.
     pub is_probe: bool,

@@ -269,7 +269,7 @@ impl Node {
                         let answer = async {
                             match token.as_deref() {
                                 Some(token) if token.is_polled() => {
-                                    self.0.background.poll(request, token).await
+                                    self.0.background.poll(request, token, head.uri.path()).await
                                 }
                                 token => {
                                     let make = |it| {

@@ -1,0 +1,32 @@
+# Ties and scores in a fusion, half floats in the log, and three assumptions about stores
+
+## Ties share a rank
+
+Equal scores got different ranks, by id. So fusing a distance with a filter that every row passes turned 5, 4, 3, 2, 1, 0 into 0, 5, 1, 4, 2, 3.
+Now tied rows share the best of their ranks, and the next row keeps its own. Numbering the different scores instead would have lifted every row behind a long tie.
+
+turbopuffer's formula goes by position, so this departs from it, and the manual lists that. A ranking by an attribute has no score, and still goes by position. A tie that a query's `limit` cuts still favours low ids.
+A follower that compares possible states must now compare their ranks as well as their rows.
+
+## Every fused row has every score
+
+A row that only the keywords found lacked the distance that the other query computed, which left holes for a caller's reranker.
+Computing after the fusion would do the least work. But the fusion happens as the reply is written, so that needs one more step on followers, spread namespaces and queries across namespaces.
+Instead the parser gives each query the scores and distances of all. That computes them for some rows that the fusion drops, and works everywhere with no new message. Highlights are not shared, since they depend on their query's ranking.
+
+## `f16` rows take 16 bits in the log
+
+The log held every vector as `f32`s, so an `f16` row was as large there as any. Documents are packed, which freezes their types. So the new form takes those vectors out of the rows, and stores them before the entry, whose claim must stay last.
+Choosing by value, for any vector whose numbers fit, would also halve small integers. It was left, since it makes the log's size depend on the data.
+
+## Listing operations is not built
+
+A copy's token is sealed and carries the copy, so nothing in the bucket lists them. An empty list would be false. The call now says that it is not built.
+
+## What the code assumes of stores
+
+| Assumption | Found |
+|---|---|
+| Azure puts `x-ms-delete-type-permanent: false` in a batch's reply | Supported, at second hand. Other projects quote its reference, whose sample of a batch has the header in each part, as `true`. One has recorded `false` from a single deletion under soft delete. No batch with `false` was found |
+| R2 answers `NotImplemented` to a read of a version | Not confirmed. Reports show that code for other calls and headers that R2 lacks, and none for this one. If it answers otherwise, no purge is called done there, which is the safe side |
+| SeaweedFS lists a hidden folder from inside | `a_name_whose_folders_seaweedfs_hides_is_swept` tests it against SeaweedFS itself |
