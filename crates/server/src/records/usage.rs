@@ -14,7 +14,7 @@ use std::{fmt, io};
 use freshet_api::Returned;
 use freshet_bucket::{Bucket, Swapped, Tag};
 use freshet_host::Host;
-use freshet_model::Name;
+use freshet_model::{Name, TenantId};
 use freshet_namespace::Payer;
 use freshet_storage::paths;
 use parking_lot::Mutex;
@@ -41,6 +41,9 @@ pub struct UsageLine {
     pub key: String,
     /// `None` on a node that needs no keys.
     pub key_id: Option<String>,
+    /// The key's tenant. Two may have had one name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<TenantId>,
     /// `None` for requests that failed, or that are not to one namespace.
     pub namespace: Option<Name>,
     /// How much.
@@ -115,7 +118,7 @@ pub(super) struct Account {
 
 impl Payer for Account {
     fn charge(&self, bytes_written: u64) {
-        let key = (self.grant.name.as_str(), self.key.id.map(KeyId));
+        let key = (&*self.grant, self.key.id.map(KeyId));
         let totals = UsageTotals { bytes_written, ..UsageTotals::default() };
         self.tables.add(key, Some(&self.namespace), totals, self.host.wall_time());
     }
@@ -165,12 +168,12 @@ impl UsageTables {
         let Some(grant) = record.grant else { return };
         // Names that do not exist would fill the table.
         let namespace = record.namespace().filter(|_| record.status == 200);
-        self.add((&grant.name, grant.id), namespace, UsageTotals::of(record), time);
+        self.add((grant, grant.id), namespace, UsageTotals::of(record), time);
     }
 
     fn add(
         &self,
-        (key, key_id): (&str, Option<KeyId>),
+        (grant, key_id): (&Grant, Option<KeyId>),
         mut namespace: Option<&Name>,
         totals: UsageTotals,
         time: i64,
@@ -190,8 +193,9 @@ impl UsageTables {
         }
         let table = tables.back_mut().expect("there is one now");
         let line = table.lines.entry((key_id, namespace.cloned())).or_insert_with(|| UsageLine {
-            key: key.into(),
+            key: grant.name.clone(),
             key_id: key_id.map(|id| id.to_string()),
+            tenant: grant.own_tenant_id(),
             namespace: namespace.cloned(),
             totals: UsageTotals::default(),
         });
