@@ -11,10 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_api as api;
-use freshet_cluster::FORMAT_7;
 use freshet_governor::Tenant;
 use freshet_model::{CopyRequest, Error};
-use freshet_storage::errors::unavailable;
 use freshet_storage::receipts::RequestHash;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -61,7 +59,7 @@ impl BackgroundCopies {
         record: LateRecord,
     ) -> Result<Reply, Reply> {
         if let Some(deferred) = deferred {
-            self.deferrals.take_up(&mut request, deferred).await?;
+            self.deferrals.take_up(&mut request, deferred).await;
         }
         let mut copy = self.parse(&request)?;
         request.resolve_source(&mut copy);
@@ -99,11 +97,6 @@ impl BackgroundCopies {
     /// Refuses at once what no owner would accept.
     fn parse(&self, request: &Request) -> Result<CopyRequest, Reply> {
         let owner = &self.router.owner;
-        if !owner.cluster.view().roster.all_have(FORMAT_7) {
-            return Err(
-                unavailable("no copy runs in the background until every node is upgraded").into()
-            );
-        }
         if request.body.len() > MAX_CARRIED_BYTES {
             let reason = format!("a request to start a copy may have {MAX_CARRIED_BYTES} bytes");
             return Err(Error::TooLarge(reason).into());
@@ -186,9 +179,7 @@ impl BackgroundCopies {
     async fn attempt(&self, request: &mut Request, token: &Token) -> Reply {
         let host = &self.router.owner.host;
         let arrival = Arrival { connected: host.now(), received: host.now() };
-        if let Err(refusal) = Box::pin(self.deferrals.take_up(request, token)).await {
-            return refusal;
-        }
+        Box::pin(self.deferrals.take_up(request, token)).await;
         request.id = host.random();
         Box::pin(self.router.route(&request.of_copy(token.key), arrival)).await
     }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Unreachable};
-use freshet_cluster::Roster;
 use freshet_format::envelope::{self, PiecewiseCheck, Stored};
 use freshet_format::{Damaged, DecodeError, Feature, encoding, packed};
 use freshet_model::{Changes, Error, Name, Schema};
@@ -105,7 +104,6 @@ pub(super) enum Form {
     Entry(Entry),
     Seal(Position),
     SealOf(NameHash, Position),
-    #[cfg(not(feature = "without-compressed-log"))]
     Compressed(super::compression::Compressed),
     Halved(Halved),
 }
@@ -118,7 +116,6 @@ impl Stored for Form {
         match self {
             Self::Entry(_) | Self::Seal(_) | Self::SealOf(..) => Vec::new(),
             Self::Halved(_) => vec![features::FORMAT_8],
-            #[cfg(not(feature = "without-compressed-log"))]
             Self::Compressed(_) => vec![features::COMPRESSED_LOG],
         }
     }
@@ -132,7 +129,6 @@ impl Form {
     /// The size of the bytes that are still to be decoded.
     pub(super) fn compressed_bytes(&self) -> usize {
         match self {
-            #[cfg(not(feature = "without-compressed-log"))]
             Self::Compressed(compressed) => compressed.plain_bytes(),
             Self::Halved(halved) => 2 * halved.vector_bytes(),
             _ => 0,
@@ -153,7 +149,6 @@ impl Form {
                 namespace = Some(hash);
                 Record::Seal(position)
             }
-            #[cfg(not(feature = "without-compressed-log"))]
             Self::Compressed(compressed) => match envelope::decode(&compressed.expand()?)? {
                 Self::Entry(entry) => Record::Entry(entry),
                 Self::Halved(halved) => Record::Entry(halved.into_entry()?),
@@ -187,7 +182,7 @@ impl Record {
         }
     }
 
-    /// The stored form that every build can read.
+    /// The form that is not compressed.
     pub fn encode(&self) -> Bytes {
         match self {
             Self::Entry(_) => encode_entry(self),
@@ -195,13 +190,10 @@ impl Record {
         }
     }
 
-    /// The best stored form among those that `roster` has turned on.
-    #[cfg_attr(feature = "without-compressed-log", allow(unused_variables, clippy::let_and_return))]
-    pub fn encode_for(&self, roster: &Roster) -> Bytes {
+    /// The form that is stored, which is compressed if that is worthwhile.
+    pub fn encode_compactly(&self) -> Bytes {
         let plain = self.encode();
-        #[cfg(not(feature = "without-compressed-log"))]
         if let Self::Entry(entry) = self
-            && roster.is_on(features::COMPRESSED_LOG)
             && let Some(compressed) = super::compression::Compressed::new(&plain, &entry.changes)
         {
             return encode_entry(&Form::Compressed(compressed));
@@ -214,7 +206,6 @@ impl Record {
         let Self::Entry(entry) = self else { return None };
         let halved = Halved::new(entry, schema)?;
         let (vector_bytes, plain) = (halved.vector_bytes(), encode_entry(&Form::Halved(halved)));
-        #[cfg(not(feature = "without-compressed-log"))]
         if let Some(compressed) =
             super::compression::Compressed::beside_vectors(&plain, vector_bytes)
         {
@@ -334,7 +325,6 @@ mod tests {
             })
             .encode();
             let forms = [
-                #[cfg(not(feature = "without-compressed-log"))]
                 encode_entry(&Form::Compressed(
                     crate::log::compression::Compressed::new(&plain, &changes).unwrap(),
                 )),

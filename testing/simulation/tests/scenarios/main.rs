@@ -2,7 +2,6 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
 mod absences;
-mod acquittals;
 mod background_copies;
 mod backup_purges;
 mod backup_races;
@@ -110,12 +109,6 @@ fn tell(adjust: impl Fn(&mut Plan), story: impl AsyncFn(&Client)) {
     }
 }
 
-/// For a cluster in which log slots still have one key.
-fn without_mirrors(plan: &mut Plan) {
-    let place = features::ALL.iter().position(|it| *it == features::FORMAT_6);
-    plan.features = &features::ALL[..place.unwrap()];
-}
-
 /// For a cluster that collects a deleted namespace at once.
 fn without_undo(plan: &mut Plan) {
     plan.settings.retention = Some(Duration::ZERO);
@@ -140,14 +133,9 @@ async fn create(client: &Client) -> (usize, usize) {
     (owner, (owner + 1) % 3)
 }
 
-/// Through `node`, and with no resending, but for a repeat that is told to bring a key.
+/// Through `node`, and with no resending.
 async fn succeed(client: &Client, node: usize, operation: Operation) {
-    let mut attempt = client.try_once(node, NAME, operation.clone(), CALM_PATIENCE).await;
-    if attempt == Attempt::Refused(409) {
-        attempt = client
-            .try_once_under(Some(client.unique()), node, NAME, operation, CALM_PATIENCE)
-            .await;
-    }
+    let attempt = client.try_once(node, NAME, operation, CALM_PATIENCE).await;
     assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
 }
 

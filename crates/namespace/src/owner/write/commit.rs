@@ -133,16 +133,16 @@ async fn append(
     let (position, schema, reserved_bytes) =
         (draft.position, draft.schema.clone(), draft.reserved_bytes);
     let (started, written_at) = (host.now(), draft.written_at);
-    let (view, namespace) = (tenure.context.cluster.view(), Some(NameHash::of(&tenure.name)));
+    let namespace = Some(NameHash::of(&tenure.name));
     let claim = tenure.claims.stamp();
-    let halving = view.roster.is_on(FORMAT_8).then(|| schema.clone());
+    let halving = tenure.context.cluster.view().roster.is_on(FORMAT_8).then(|| schema.clone());
     let (entry, body, changes) = host
         .compute(Lane::Write, move || {
             let entry = Entry { namespace, claim, ..draft.into_entry() };
             let tail_entry = TailEntry::of(&entry, started);
             let record = Record::Entry(entry);
             let halved = halving.and_then(|schema| record.encode_halved(&schema));
-            let body = halved.unwrap_or_else(|| record.encode_for(&view.roster));
+            let body = halved.unwrap_or_else(|| record.encode_compactly());
             let Record::Entry(Entry { changes, .. }) = record else { unreachable!("built above") };
             (tail_entry, body, changes)
         })

@@ -213,11 +213,7 @@ fn a_write_outlasts_lost_replies_about_its_floor() {
 #[test]
 fn a_follower_shows_no_entry_that_only_the_floor_mentions() {
     tell(
-        |plan| {
-            plan.indexers = 0;
-            // Only an entry with one key waits for its floor.
-            without_mirrors(plan);
-        },
+        |plan| plan.indexers = 0,
         async |client| {
             let world = &client.fleet.world;
             let (owner, follower) = create_with_follower(client).await;
@@ -314,7 +310,7 @@ fn a_floor_that_is_lost_or_damaged_under_its_owner_fails_no_write() {
             assert_ne!(storage.read(FLOOR), body);
         }
     };
-    tell(without_mirrors, async |client| story(client, Duration::ZERO).await);
+    tell(|_| {}, async |client| story(client, Duration::ZERO).await);
     tell(|_| {}, async |client| story(client, FLOOR_LAG * 2).await);
 }
 
@@ -548,7 +544,7 @@ fn the_kept_replies_to_updates_count_against_the_backlog() {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
         (plan.nodes, plan.indexers, plan.settings.backlog_limit_bytes) = (1, 0, 1 << 20);
-        let rig = Rig { passes_gaps: false.into(), fleet: Fleet::launch(&world, plan), world };
+        let rig = Rig { fleet: Fleet::launch(&world, plan), world };
         rig.fleet.settle().await;
         rig.append(NAME, 0..1).await;
         let wide = Value::from_iter((0..1000).map(|it| (format!("{it:a>100}"), "int")));
