@@ -21,7 +21,10 @@ Such a reminder is hurried as due work is, unless this node has left it or seen 
 ## What failed
 
 The first fix also moved such reminders ahead of the markers that a lost node had left. Reminders for receipts lie that far ahead by right, so they then came before tails that waited to be indexed.
-`visits_get_a_place_in_the_order_in_which_they_began_to_wait` caught it. The order is now as it was.
+`visits_get_a_place_in_the_order_in_which_they_began_to_wait` caught it.
+
+The second kept the order, and only hurried them. The script passed, but the scenario failed: markers that wait for their turns filled the sweep's width. So they go first just when they are enough to widen it.
+A few of them can still wait behind the markers of a lost node, as in [purges_take_longer](purges_take_longer.md).
 
 ## Cost
 

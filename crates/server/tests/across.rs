@@ -271,7 +271,7 @@ async fn the_namespaces_that_could_not_be_ranked_are_named() {
 
 #[tokio::test(start_paused = true)]
 async fn fusions_groups_and_short_forms_are_alike_in_one_namespace_and_across() {
-    let network = Network::start(features::ALL).await;
+    let network = Network::start().await;
     let row = |id: usize| {
         let text = ["notice", "rent due"][id % 2];
         json!({"id": id, "vector": [id, 1], "text": text, "year": id})

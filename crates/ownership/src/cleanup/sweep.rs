@@ -113,8 +113,12 @@ impl Sweeper {
             host.now() < end && self.visit_anywhere(name, markers).await
         };
         let width = (due / ROUNDS_FOR_DUE_WORK).clamp(CONCURRENT_SWEEPS, MAX_CONCURRENT_VISITS);
-        let visits =
-            stream::iter(hurried.into_iter().zip(namespaces)).map(visit).buffer_unordered(width);
+        let mut ordered = Vec::from_iter(hurried.into_iter().zip(namespaces));
+        if width > CONCURRENT_SWEEPS {
+            // The others would fill that width while they wait for their turns.
+            ordered.sort_by_key(|(is_hurried, _)| !is_hurried);
+        }
+        let visits = stream::iter(ordered).map(visit).buffer_unordered(width);
         Ok(visits.filter(|is_done| ready(*is_done)).count().await == count && is_all)
     }
 
