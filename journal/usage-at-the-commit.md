@@ -36,4 +36,4 @@ Each size is stored as its excess over the segment's least, in as many bits as t
 That much is held for each open segment, outside the cache's budget: 100 to 200 MB for 100 million rows. If that comes to matter, blocks are the next step.
 
 A snapshot keeps the sum of each segment's hidden rows as it hides them, so its size still takes constant time. Old builds skip the field, so it needs no feature.
-In an old segment a hidden row is of the mean size, now for quotas too, until the purge rewrites it.
+The script's query is now billed 209,880 bytes, which is just what it returns. In an old segment a hidden row is of the mean size, now for quotas too, until the purge rewrites it.

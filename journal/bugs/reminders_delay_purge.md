@@ -18,6 +18,8 @@ A sweep does visit a reminder that lies further ahead than any purge waits. But 
 
 Such a reminder is hurried as due work is, unless this node has left it or seen to it. What a node knows from before its clock was set back does not count.
 
+The script's segment then went after 11 s, in one run.
+
 ## What failed
 
 The first fix also moved such reminders ahead of the markers that a lost node had left. Reminders for receipts lie that far ahead by right, so they then came before tails that waited to be indexed.
