@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::Service;
 
 /// Room for the encoded fields of a usual message.
-const FIELDS_BYTES: usize = 320;
+const FIELDS_BYTES: usize = 384;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// A message that begins a call.
