@@ -1,9 +1,10 @@
 # Reminders that a wrong clock had dated held up a purge
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** broken promise
 - **Found by:** an independent check of the promises
-- **Test:** `reminders_that_a_wrong_clock_has_dated_hold_up_no_purge` in `testing/simulation/tests/scenarios/many_names.rs`
+- **Test:** `a_far_reminder_is_hurried_unless_it_was_left_by_the_clock_that_still_runs` in `crates/ownership/src/registry/sweep_order.rs`
+- **Left:** Behind 900 such names on one restarted node, with a `--purge-within` of 20 s, a purge can still take more than twice its deadline.
 
 ## How it showed
 
@@ -27,6 +28,9 @@ The first fix also moved such reminders ahead of the markers that a lost node ha
 
 The second kept the order, and only hurried them. The script passed, but the scenario failed: markers that wait for their turns filled the sweep's width. So they go first just when they are enough to widen it.
 A few of them can still wait behind the markers of a lost node, as in [purges_take_longer](purges_take_longer.md).
+
+[A scenario with 900 names](../prototypes/misdated-reminders-scenario.patch) fails without the fix. With it, it passes if nodes have no sponsors, and **still fails with three**. The cause was not traced.
+A sweep makes at most 64 visits at once, so that many names may be late under a right clock too. The scenario applies to the commit that added it here. It is not among the tests, which run both ways, since it can be expected neither to pass nor to fail.
 
 ## Cost
 

@@ -106,3 +106,19 @@ impl SweepOrder {
         (markers.iter().map(urgency).min().unwrap_or(Urgency::CanWait), last_seen)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_far_reminder_is_hurried_unless_it_was_left_by_the_clock_that_still_runs() {
+        let (name, id) = (Name::new("cases").expect("it is valid"), ObjectId(1));
+        let (mut order, reminder) = (SweepOrder::default(), [Marker { id, due: Some(900) }]);
+        assert!(order.is_hurried(&name, &reminder, 0));
+        assert!(!order.is_hurried(&name, &[Marker { id, due: None }], 0));
+        order.note_release(&name, id, Some(900), (Instant::default(), 700));
+        assert!(!order.is_hurried(&name, &reminder, 701));
+        assert!(order.is_hurried(&name, &reminder, 1), "the clock has been set back");
+    }
+}
