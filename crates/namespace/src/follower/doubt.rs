@@ -42,6 +42,7 @@ pub(super) async fn answer(
     let (documents, end) = probe.read(replica, deadline, look).await?;
     let in_doubt =
         Vec::from_iter(probe.in_doubt.iter().filter(|entry| entry.committed.entry.position >= end));
+    replica.check_lease(&documents.encryption(), deadline).await?;
     let live = documents.existing()?.cloned();
     let doubts: Option<Vec<Doubt>> = in_doubt.iter().map(|entry| entry.doubt.clone()).collect();
     let doubts = doubts.ok_or_else(|| refusal("schema"))?;
@@ -123,7 +124,7 @@ async fn check_in(
 fn look_alike(one: &Answer, other: &Answer, is_fused: bool) -> bool {
     let shown = |Row { document, computed, .. }| (document, computed);
     let rows = |answer: &Answer| answer.clone().into_rows().into_iter().map(shown);
-    if is_fused { rows(one).eq(rows(other)) } else { one == other }
+    if is_fused { rows(one).eq(rows(other)) && one.ranks().eq(other.ranks()) } else { one == other }
 }
 
 /// A bound query is invalid only for a row that it meets, such as a divisor of zero. The true state

@@ -100,7 +100,9 @@ impl Node {
             namespaces.context().bucket.clone(),
             cluster.clone(),
         ));
+        let records = Records::new(host.clone());
         let router = Arc::new(Router::new(Owner {
+            records: records.clone(),
             held: HeldBodies::new(host.clone(), namespaces.memory().clone()),
             host,
             cluster,
@@ -114,7 +116,7 @@ impl Node {
         }));
         Ok(Self(Arc::new(Shared {
             background: BackgroundCopies::new(router.clone(), deferrals.clone()),
-            records: Records::new(router.owner.host.clone()),
+            records,
             router,
             deferrals,
             keys: settings.keys,
@@ -266,7 +268,7 @@ impl Node {
                         let answer = async {
                             match token.as_deref() {
                                 Some(token) if token.is_polled() => {
-                                    self.0.background.poll(request, token).await
+                                    self.0.background.poll(request, token, head.uri.path()).await
                                 }
                                 token => {
                                     let make = |it| {

@@ -7,6 +7,7 @@
 
 mod compression;
 mod entry;
+mod halves;
 mod listed;
 mod onward;
 mod replay;
