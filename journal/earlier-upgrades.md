@@ -182,7 +182,7 @@ For operators:
   `node.exclusiveName=false`.
 - If a proxy allows only some paths, add `/v1/namespaces/{name}/operations/`, where the SDKs
   [finish some changes](../docs/api/resends.md).
-- Between tenants, [the longest prefix decides](../docs/operating/access.md#prefixes-that-overlap), so `acme-` no longer
+- Between tenants, [the longest prefix decides](../docs/operating/access.md), so `acme-` no longer
   [finish some changes](../docs/api/resends.md).
 - Between tenants, [the longest prefix decides](../docs/operating/access.md#the-shared-space), so `acme-` no longer
   reaches another tenant's `acme-labs-`. If it should, add that to its `prefixes` and delete its `checksum` line before
