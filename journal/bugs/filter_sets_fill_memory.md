@@ -28,4 +28,4 @@ A filtered query on millions of rows now takes the lock of the pool, and can get
 [The search that found it](../deadly-requests.md) was run again after the fix.
 
 Someone else read the change, and ran the search crate's tests with every combination flattened at once and with scans in batches of 37 rows. All answers stayed right.
-In [their search](../deadly-requests.md#the-third-search) these filters killed nothing, but the trees of tokens ran out of time before they were answered.
+In [their search](../deadly-requests.md) these filters killed nothing, but the trees of tokens ran out of time before they were answered.

@@ -22,5 +22,5 @@ A node of 1 GiB has room for some 4,000 forwarded requests at once, and one of 4
 
 ## Attempts to break it
 
-In [the second search](../deadly-requests.md#the-second-search), someone else sent 14,000 requests at once through two routers, three times: padded writes, writes of 50 KB, and queries. Each got a 200 or a 429.
+In [the second search](../deadly-requests.md), someone else sent 14,000 requests at once through two routers, three times: padded writes, writes of 50 KB, and queries. Each got a 200 or a 429.
 The owner of 1 GiB peaked at 451 MiB, and the bystander was always answered.

@@ -26,4 +26,4 @@ A score still takes 8 bytes a row for each attribute, so a node of 1 GiB has roo
 
 [The search that found it](../deadly-requests.md) was run again after the fix.
 
-Someone else read the change and found no wrong worth. In [their search](../deadly-requests.md#the-third-search) such scores got no 413, but most ran out of their 8 s on a busy machine, so few answers were checked.
+Someone else read the change and found no wrong worth. In [their search](../deadly-requests.md) such scores got no 413, but most ran out of their 8 s on a busy machine, so few answers were checked.

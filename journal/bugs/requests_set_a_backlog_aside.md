@@ -23,6 +23,6 @@ A backlog that really is too large is set aside, and so can be deleted, only onc
 
 ## Attempts to break it
 
-In [the second search](../deadly-requests.md#the-second-search), someone else ran the case again on real processes. The backlog was served with all its rows, and was not set aside. But unfinished uploads now took the peer only to 387 MiB, so the pressure was less than at first.
+In [the second search](../deadly-requests.md), someone else ran the case again on real processes. The backlog was served with all its rows, and was not set aside. But unfinished uploads now took the peer only to 387 MiB, so the pressure was less than at first.
 
 Memory that no pool counts, such as that of connections, can still have a namespace set aside until its next try.

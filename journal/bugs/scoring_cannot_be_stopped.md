@@ -25,4 +25,4 @@ A subtraction for each row that is scored.
 
 [The search that found it](../deadly-requests.md) was run again after the fix.
 
-In [someone else's search](../deadly-requests.md#the-third-search), no scoring went on for 3 s after its clients had left.
+In [someone else's search](../deadly-requests.md), no scoring went on for 3 s after its clients had left.

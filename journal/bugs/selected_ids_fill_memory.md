@@ -22,6 +22,6 @@ On a node that has no room for five million deletes, a filter that matches more 
 
 ## Attempts to break it
 
-[The second search](../deadly-requests.md#the-second-search), by someone else, ran the first case again on real processes, and also over four million ids of 64 bytes. No node died.
+[The second search](../deadly-requests.md), by someone else, ran the first case again on real processes, and also over four million ids of 64 bytes. No node died.
 One partial delete over the eight million rows was applied, at a peak of 644 MiB. Two at once both got a 429, and over the long ids even a partial one [got a 413](partial_write_too_large.md) on a node of 1 GiB.
 A delete [by a tree of filters](filter_sets_fill_memory.md) did kill the node, and so did [deletes of scattered ids](scattered_ids_fill_memory.md).

@@ -22,5 +22,5 @@ A search gets a 413 or a 429 if its ties do not fit its key's share. By their ch
 
 ## Attempts to break it
 
-[The second search](../deadly-requests.md#the-second-search), by someone else, ran the first cases again on real processes. Tied scores were answered rightly, and sixteen at once took a node of 1 GiB to 178 MiB. `ANN` among the equal vectors got a 413.
+[The second search](../deadly-requests.md), by someone else, ran the first cases again on real processes. Tied scores were answered rightly, and sixteen at once took a node of 1 GiB to 178 MiB. `ANN` among the equal vectors got a 413.
 Sixteen `kNN` queries among them still killed the node, [for another reason](pinned_blocks_fill_memory.md). The charge for ties also [outlasted its search](long_scores_refused.md).

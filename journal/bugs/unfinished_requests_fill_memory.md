@@ -23,5 +23,5 @@ A node of under 8 GiB takes half as many connections, so one key has 1,024 for e
 
 ## Attempts to break it
 
-In [the second search](../deadly-requests.md#the-second-search), someone else filled the port of a node of 1 GiB from six keys: with unfinished heads, bodies, chunked bodies and gzipped ones, and with pipelined queries whose replies were never read.
+In [the second search](../deadly-requests.md), someone else filled the port of a node of 1 GiB from six keys: with unfinished heads, bodies, chunked bodies and gzipped ones, and with pipelined queries whose replies were never read.
 The highest peak was 542 MiB, and the bystander was always answered.
