@@ -28,7 +28,11 @@ The build before [exact pages](exact-pages.md) and this one ran side by side. Ea
 | Its reads from disk; MB from the bucket when cold | 27.2; 42.5 | 27.0; 40.9 |
 
 No filter's recall was under 0.997. Filters of 1% or less, and the smallest namespaces, gained nothing on the headline. With clusters of 781 rows, the largest namespace was 5 to 9% slower under
-a filter of 0.1%, since it measured more rows. So short vectors were then given clusters of 447 there, which is between the two sizes that the mix was timed with.
+a filter of 0.1%, since it measured more rows, and a cold query read 4% more. Clusters of 447 still read 1 to 2% more, and neither size showed a gain on the headline.
+So vectors of up to 256 dimensions keep the clusters that they had. The mix above was timed before that last change, with the clusters of 781.
+
+On the 21 sets of `benchmarks/search_recall.sh`, at top 1 and 10 under four filters, no recall was under 0.999, warm or cold. Only that set of a million rows read more when cold.
+Those runs did not take turns, so their times say little: 19 sets were faster. One of the other two was run again side by side, and was faster too.
 
 ## The roofline
 A line of memory costs about 2.7 ns in order and 14 scattered. A mean query of *top* now touches:
@@ -50,7 +54,7 @@ So this design is within a factor of two of its limit, and only fewer lines can 
 | A sieve of 2.3 deviations, not 3.1 | *top* 7%, *128* 6%, *384* 9%, *768* 8%; a quarter fewer signs, and a fifth fewer codes | yes, for the default target |
 | No floors | within the noise: with the line above, 6 to 11% of the mix | yes |
 | Not unrolling the AVX-512 kernel for codes of 96 bytes, which spilled its sums | *768* 14% | yes |
-| Clusters 2, 4 and 8 times as large | *big* 12, 20 and 22%; *768* 7, 4 and 6%; *128* 5, 7 and 5%; *top* none. Each doubling measures about 4% more rows | as segments grow |
+| Clusters 2, 4 and 8 times as large | *big* 12, 20 and 22%; *768* 7, 4 and 6%; *128* 5, 7 and 5%; *top* none. Each doubling measures about 4% more rows | for over 256 dimensions, as segments grow |
 | Measuring the best rows early from 100 matches for each row asked, not 500, and for listed rows too | *top* 2% and 1%; a tenth under a correlated filter | yes |
 | Listing up to one row in 32, whatever the number of clusters | 2%. Without it larger clusters slowed a filter of 1% by a tenth | yes |
 | Sifting in whole AVX-512 registers | 2% | yes |

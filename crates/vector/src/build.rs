@@ -32,9 +32,12 @@ const MIN_SIEVE_DIMENSIONS: usize = 33;
 /// makes its rows' codes a little better. That matters most for codes of one bit, which send the most rows
 /// on to be read in full (journal/cheaper-search.md).
 fn cluster_rows(rows: usize, dimensions: usize) -> usize {
+    if dimensions <= 256 {
+        // Such centroids cost little.
+        return (rows.isqrt() / 2).clamp(64, 256).max(rows.isqrt() / 4).min(1024);
+    }
     let root = rows.isqrt() / if code_width(rows, dimensions) == Width::One { 4 } else { 2 };
-    let most_clusters = if dimensions <= 256 { 2048 } else { 1024 };
-    root.max(rows / most_clusters).clamp(64, 2048)
+    root.max(rows / 1024).clamp(64, 2048)
 }
 
 /// Scanning is bound by memory, so codes are as short as will keep the shortlist to a few times the
