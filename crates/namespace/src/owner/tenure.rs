@@ -392,7 +392,8 @@ impl Tenure {
 
     /// Fails unless rows can be stored under `encryption`.
     pub(crate) async fn check_may_encrypt(&self, encryption: &Encryption) -> Result<(), Error> {
-        self.context.keys.check_writable(&self.name, encryption).await
+        let Some(key) = encryption else { return Ok(()) };
+        self.context.keys.check_writable(&self.name, key).await
     }
 
     /// The last head that this owner is known to have saved.
