@@ -508,7 +508,7 @@ Another read the later ones, up to `0050471a`.
 | `94407f45` keep one deletion without a key, and excuse a copy only after an attempt in doubt | One deletion has no key again. It may get a 404 only after a 503, and the namespace must then be gone. The oracle watches a pause only after an attempt in doubt | Stricter for the oracle. As strict for the deletion: it gives up the keyed resend, which two other tests still check. Both are the mends that were asked for |
 | `16d4c112` delete from the warning on, and require answers under a failing version | The deletion follows the warning, with a key and resends. Slow failures must end in a 424. Throttled queries must succeed within three tries | Stricter, except that the deletion may take several tries, and its test no longer waits for a 424. Only the check of throttled queries outlived `4f40190a` |
 | `4f40190a` undo two fixes to keys (not marked): failing versions | The deletion on real processes and four stories become expected failures. Two of those are split from halves that still pass. Slow failures need no 424. The deletion under reads that hang must now pass | **Looser**, on purpose, and the tests were not wrong: [their fix was undone](bugs/failing_key_version_is_missed.md#what-failed). `customer_keys.rs` is as it was at `80f4a816`. The stories keep their steps, but stop at the known failure, so their later checks do not run. The deletion under reads that hang passes while the hang goes unnoticed. No test holds the harms for which the fix was undone |
-| `4f40190a` (not marked): tenants' prefixes | The renaming of a reader is an expected failure again. Four tests are removed, one is renamed and four are added | **Looser**. [That fix was undone too](bugs/renamed_desk_shuts_out_new_tenants.md#why-it-is-not-fixed), and the first test is as it was at `80f4a816`. Two removed tests only varied that bug. The third was the only one of `freshet key` refusing a further reader, which is still open. By reading, the fourth would still pass, and it checked that an heir that no node saw in force can pass the prefix on. To mend it, bring both back, the third as an expected failure |
+| `4f40190a` (not marked): tenants' prefixes | The renaming of a reader is an expected failure again. Four tests are removed, one is renamed and four are added | **Looser**. [That fix was undone too](bugs/renamed_desk_shuts_out_new_tenants.md#why-it-was-not-fixed-at-first), and the first test is as it was at `80f4a816`. Two removed tests only varied that bug. The third was the only one of `freshet key` refusing a further reader, which is still open. By reading, the fourth would still pass, and it checked that an heir that no node saw in force can pass the prefix on. To mend it, bring both back, the third as an expected failure |
 | `2ffd614b`, `dcf466f3` (not marked) | They add tests, and one Parquet file with its recipe | No existing check changed |
 | `89c7be3e`, `0050471a` (not marked) | Lists of promises and bugs, and the changelog | No test changed, and no promise was reworded |
 | `0ee83bda` | The story of a replaced node and a harmless resend is an expected failure | **Looser**, on purpose, as judged above. It is the only test that passed and is now expected to fail |

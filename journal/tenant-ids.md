@@ -38,7 +38,7 @@ What is given up: an entry that is written into the shared space *by hand* from 
 ## How the upgrade was checked
 
 Two nodes of 78f40ed8 were given seven key files in turn. Each had 300 families of four names and four nested prefixes, whose entries were added, revoked and deleted at random, with and without `inherits` and `allow_overlap`.
-Then each key was tried on each prefix, about 3,100 pairs a run, before and after a rolling upgrade. In eight runs, none of 24,484 pairs was newly open. Five were newly closed, in two families where a name had come back to a prefix that it had handed over. A `--shared` key reaches those.
+Then each key was tried on each prefix, about 3,100 pairs a run, before and after a rolling upgrade. In nine runs, none of 27,444 pairs was newly open. Ten were newly closed, in five families with a handover. In four of those, a name had come back to a prefix that it had handed over. A `--shared` key reaches those.
 In the same runs, an older node gave a new tenant's key a 403 and an empty listing, and started on its file.
 
 ## Wrong guesses
