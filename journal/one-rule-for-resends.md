@@ -46,15 +46,32 @@ round trip. A key avoids it.
 
 ### Its cost
 
-Three nodes and an indexer took 4,000 batches a second of three 128-dimensional rows (4 KB) into one namespace, through
-random nodes, with 100-200 ms to the bucket. The same build was sent counted and deferred writes in turn. It was built at
-`opt-level` 1 and shared a machine with a load of 60 on 32 cores, so only the ratios mean much.
+**The aim was a tenth of a write's time and CPU. Small batches miss it by far.** Three nodes and an indexer took batches of
+128-dimensional rows into one namespace, through random nodes, with 100-200 ms to the bucket. One build was sent counted and
+deferred writes in turn, by a Python program. It was built at `opt-level` 1, and shared 32 cores with a load of 60 to 85.
+So only the ratios of CPU mean much, and the times need measuring again on a quiet machine.
 
-| | Nodes' CPU a write, µs | Median, ms |
-|---|--:|--:|
-| Counted | 365, 322, 297 | 481, 551, 500 |
-| Deferred, with a timer and a message for each body | 530, 488 | 595, 697 |
+| Offered | | Nodes' CPU a write, µs | Median, ms | Served a second |
+|---|---|--:|--:|--:|
+| 4,000 batches of 3 rows a second | Counted | 365, 322, 297 | 481, 551, 500 | 3,999, 3,985, 3,999 |
+| | Deferred, with a timer and a message to release each body | 530, 488 | 595, 697 | 3,984, 3,740 |
+| The same, on a busier machine | Counted | 432, 383, 387 | 1,021, 857, 529 | 2,575, 2,804, 3,986 |
+| | Deferred, with one timer for a tenant, and releases sent together | 669, 599, 623 | 1,597, 1,031, 910 | 1,504, 2,432, 2,272 |
+| 150 batches of 100 rows a second | Counted | 7,193, 7,333, 7,120 | 1,912, 871, 870 | 150 |
+| | Deferred, likewise | 8,013, 7,960, 7,927 | 1,632, 620, 516 | 150 |
 
+That is about 55% more CPU for a batch of 4 KB, or 0.7 to 0.9 of a core at 4,000 a second, and 10% more for one of 130 KB.
+No write failed. The timers and the releases were a wrong guess: sharing them gained nothing that showed through the noise.
+A profile has no peak, and the kernel's share stays at a third. A deferred write simply takes two requests from its client
+and one more between nodes.
+
+| Cheaper form | Why it is not as safe |
+|---|---|
+| Apply a first attempt whose bytes are new, and defer only repeats | That was the old rule. A proxy's copy is such a repeat, and the live SDK fetches it |
+| Hold the body on one node | One kill failed one or two of 24 clients' calls. With two, it failed none of 956 in two runs |
+| Carry more in the token | Proxies limit an address to a few KiB |
+
+A call with an `Idempotency-Key` is not deferred, and pays none of this.
 
 ## A key's answer for a day
 

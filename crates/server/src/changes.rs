@@ -40,7 +40,11 @@ impl Changes<'_> {
         let (grant, host) = (&authorized.grant, &self.router.owner.host);
         let Some(rate) = grant.quotas.max_requests_per_second else { return Ok(()) };
         let usage = match &authorized.token {
-            Some(token) if !token.is_polled() => &self.deferrals.fetches,
+            // A 429 would leave its body in memory for longer.
+            Some(token) if token.has_held_body() => &self.deferrals.fetches,
+            Some(token) if !token.is_polled() => {
+                return self.deferrals.fetches.count_request(grant.tenant, rate, host.now());
+            }
             // After a 429, an older SDK's resend could pass for a duplicate of an earlier call.
             None if authorized.changes_state() && identity::is_first_by_count(&head.headers) => {
                 self.usage

@@ -95,6 +95,10 @@ impl Token {
         Some(head)
     }
 
+    pub(crate) fn has_held_body(&self) -> bool {
+        matches!(self.body, Body::Held { .. })
+    }
+
     /// Whether fetching it polls a copy in the background.
     pub(crate) fn is_polled(&self) -> bool {
         self.operation == Operation::StartCopy && !self.is_start
