@@ -21,15 +21,15 @@ The build before [exact pages](exact-pages.md) and this one ran side by side. Ea
 
 | | Before | After |
 |---|---|---|
-| `search --mix 8500` | 146, 135 | 119, 121 |
-| The same with AVX2 | 145, 141 | 133, 131 |
+| `search --mix 8500` | 161, 157 | 145, 131 |
+| The same with AVX2 | 165, 156 | 122, 142 |
 | *768*, mean of five filters | 291, 278 | 186, 185 |
 | The same with the rows on disk | 385, 387 | 302, 245 |
 | Its reads from disk; MB from the bucket when cold | 27.2; 42.5 | 27.0; 40.9 |
 
-No filter's recall was under 0.997. Filters of 1% or less, and the smallest namespaces, gained nothing on the headline. With clusters of 781 rows, the largest namespace was 5 to 9% slower under
+The least of those gains, about a tenth, is the likeliest. No filter's recall was under 0.997. Filters of 1% or less, and the smallest namespaces, gained nothing on the headline. With clusters of 781 rows, the largest namespace was 5 to 9% slower under
 a filter of 0.1%, since it measured more rows, and a cold query read 4% more. Clusters of 447 still read 1 to 2% more, and neither size showed a gain on the headline.
-So vectors of up to 256 dimensions keep the clusters that they had. The mix above was timed before that last change, with the clusters of 781.
+So vectors of up to 256 dimensions keep the clusters that they had. The mix above was timed after that.
 
 On the 21 sets of `benchmarks/search_recall.sh`, at top 1 and 10 under four filters, no recall was under 0.999, warm or cold. Only that set of a million rows read more when cold.
 Those runs did not take turns, so their times say little: 19 sets were faster. One of the other two was run again side by side, and was faster too.
@@ -41,11 +41,11 @@ A line of memory costs about 2.7 ns in order and 14 scattered. A mean query of *
 |---|--:|--:|
 | Signs, and their bounds | 10,500, in runs | 28 |
 | 5,500 codes of 40 bytes | 8,000, about half of them scattered | 67 |
-| Centroids | 1,100 | 3 |
+| Centroids | 1,600 | 4 |
 | 87 full vectors, with their look-ups | 1,100, scattered | 15 |
 | The filter | about 1,000 | 3 |
 
-That is 116 µs, where it took 180 to 220 on the busy machine. Sifting runs at 2.4 to 2.9 ns a line, and no function but sifting and scoring has over 5% of the profile.
+That is 117 µs, where it took 180 to 220 on the busy machine. Sifting runs at 2.4 to 2.9 ns a line, and no function but sifting and scoring has over 5% of the profile.
 So this design is within a factor of two of its limit, and only fewer lines can help much. Sifting 40% less or 50% more moves the total by under 2%: the signs that are saved come back as codes.
 
 ## Each change by itself
