@@ -152,7 +152,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
-/// An older build's folder has the newer features off. No process of that build is left to need that.
+/// An older build's folder has the newest feature off. No process of that build is left to need that.
 async fn start(options: Options) -> Result<LocalCluster> {
     let cluster = LocalCluster::start(options).await?;
     let enable = async |name| cluster.run_on_bucket(&["features", "--enable", name]).await;
