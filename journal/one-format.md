@@ -39,3 +39,10 @@ Three rules were weighed for the last two rows.
 Several tests used a cluster without `format-6` only to get a log with one key in each slot. No build writes one now, but every build must read it. So they strip the
 mirrors from a stored bucket, which is also nearer to what happens: a new build opens what an old one left. Three tests turned compression off to
 get large entries, and now write text that does not compress. [The list](retired-tests/format.md) has each.
+
+The upgrade test was also run with the real program of `78f40ed8` as the older build. It was upgraded, rolled back and upgraded again under load, and no request failed or was resent: once as a new
+cluster, with 1,826 writes read back, and once as a cluster that `f7ab0146` had founded, where `format-7` was off, with 2,831.
+
+The real programs of `f7ab0146` and `78f40ed8` each wrote a bucket and two backups, which are kept with the answers that they gave. They have every type of value and index, a log over two epochs, holds, branches,
+copies, a restore, restore points, a customer's key, digests and records of requests. They lack checkpoints, which need 100,000 rows and which an open can do without. The first recording was thrown away: a function of the tests had restarted the
+indexer too, so nothing was left in the log. The test now asserts that.

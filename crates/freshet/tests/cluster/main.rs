@@ -46,6 +46,7 @@ mod rare_names;
 mod raw;
 mod recall;
 mod refused_keys;
+mod releases;
 mod repairs;
 mod revocation;
 mod revoked_resends;
