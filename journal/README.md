@@ -49,6 +49,7 @@ The testers and reviewers that these pages mention were language models.
 ## Segments and their life
 - [Formats that can change](formats.md)
 - [One format at run time](one-format.md)
+- [A quicker release build: not reached](build-time.md)
 - [Folding, merging and publishing](publishing.md)
 - [What ingestion costs, and folding small tails late](late-folds.md)
 - [A budget of PUTs for many busy namespaces](put-budget.md)
