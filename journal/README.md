@@ -118,6 +118,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [What a query costs apart from its search](request-overhead.md)
 - [The allocator](allocator.md)
 - [Which thread runs a query](network-threads.md)
+- [Fewer wake-ups, and searches away from the sockets](search-threads.md)
 - [A long search uses idle cores](idle-cores.md)
 - [A query's cost outside its search](query-overhead.md)
 - [Where the headline's CPU and its slowest queries go](headline-gap.md)

@@ -6,7 +6,8 @@
 //!
 //! Nobody waits for the end of another's long work. In a lane with threads of its own a key keeps at most
 //! as many threads busy as there are cores, and a namespace that has none gets one more at once. The
-//! kernel then shares the cores among those threads. The network threads take only brief searches.
+//! kernel then shares the cores among those threads. The network threads take only brief searches, and only
+//! while the medium lane is asleep or crowded: see [`wake_ups`].
 //! A brief or medium search that turns out to be long is interrupted, and its query is run again in the query lane.
 
 mod arrears;
@@ -22,6 +23,7 @@ mod refusals;
 mod surge;
 #[cfg(test)]
 mod tests;
+mod wake_ups;
 
 use std::cell::OnceCell;
 use std::sync::Arc;
@@ -43,6 +45,7 @@ use growth::Growth;
 use idle_cores::{IdleCores, Team};
 use queue::{Places, Queue, Round};
 use surge::Surge;
+use wake_ups::WakeUps;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// The processor time that a search may use in each of the faster lanes. Both are ten times the greatest
@@ -99,6 +102,8 @@ struct FairLane {
     searching: Option<Arc<Searching>>,
     /// For the query lane of a real machine.
     idle_cores: Option<IdleCores>,
+    /// For the medium lane of a real machine, whose searches wait a moment for the threads that are at work.
+    is_patient: bool,
 }
 
 #[derive(Default)]
@@ -106,6 +111,7 @@ struct Waiting {
     lines: Lines<Queued>,
     growth: Growth,
     last_refusal: Instant,
+    threads: WakeUps,
 }
 
 /// How busy the node is with searches.
@@ -146,6 +152,7 @@ impl Admission {
                 searching: (lane != Lane::Write).then(|| searching.clone()),
                 idle_cores: (lane == Lane::Query && host.machine().has_real_threads())
                     .then(|| IdleCores::new(cores)),
+                is_patient: lane == Lane::Medium && host.machine().has_real_threads(),
             })
         };
         Arc::new(Self {
@@ -240,29 +247,50 @@ impl FairLane {
         self.waiting.lock().lines.push(&path(share), queued, now);
     }
 
-    fn pop(&self, now: Instant) -> Option<(Path, Queued)> {
-        self.waiting.lock().lines.pop(&self.places, now)
-    }
-
     /// The network threads decide when to search, and then take whichever search is first.
     fn offer_turn(self: &Arc<Self>) {
         let this = self.clone();
         let turn = move || {
             let now = this.host.now();
             // There is a turn for each search queued, even if it has been shed since.
-            if let Some((path, queued)) = this.pop(now) {
+            let first = this.waiting.lock().lines.pop(&this.places, now);
+            if let Some((path, queued)) = first {
                 this.run(&path, queued, now);
             }
         };
         self.machine.compute(Lane::Brief, Box::new(turn));
     }
 
-    /// Gives a thread to all the work that has a place.
+    /// Whether a brief search should join this lane.
+    fn has_room(&self) -> bool {
+        let [_, Places { usual: cores, .. }] = self.places;
+        self.is_patient && self.waiting.lock().threads.has_room(self.queued.load(Relaxed), cores)
+    }
+
+    /// Gives a thread to all the work that has a place, and should wait no longer.
     fn start_threads(self: &Arc<Self>, now: Instant) {
-        while let Some(first) = self.pop(now) {
+        while let Some(first) = self.pop_for_new_thread(now) {
             let this = self.clone();
             self.machine.compute_at_once(self.lane, Box::new(move || this.work(first)));
         }
+    }
+
+    fn pop_for_new_thread(&self, now: Instant) -> Option<(Path, Queued)> {
+        let Waiting { lines, threads, .. } = &mut *self.waiting.lock();
+        if self.is_patient && !threads.is_due(lines.queued(), now) {
+            return None;
+        }
+        lines.pop(&self.places, now).inspect(|_| threads.note_woken())
+    }
+
+    fn pop_for_own_thread(&self, now: Instant) -> Option<(Path, Queued)> {
+        let Waiting { lines, threads, .. } = &mut *self.waiting.lock();
+        let next = lines.pop(&self.places, now);
+        threads.note_taken(lines.queued());
+        if next.is_none() {
+            threads.note_idle();
+        }
+        next
     }
 
     fn work(self: Arc<Self>, first: (Path, Queued)) {
@@ -270,7 +298,7 @@ impl FairLane {
         while let Some((path, queued)) = next {
             let ended = self.run(&path, queued, self.host.now());
             // This thread takes the place that it has freed, which spares waking another.
-            next = self.pop(ended);
+            next = self.pop_for_own_thread(ended);
             if next.is_some() {
                 self.start_threads(ended);
             }
@@ -279,7 +307,7 @@ impl FairLane {
 
     /// Returns when the work ended.
     fn run(
-        &self,
+        self: &Arc<Self>,
         path: &Path,
         Queued { work, query, since, is_late }: Queued,
         began: Instant,
@@ -313,7 +341,7 @@ impl FairLane {
     }
 
     /// As [`Self::run_for`], and lends it any idle cores if the node is calm.
-    fn run_with_helpers(&self, query: &Account, work: Work, now: Instant) -> Result<(), Stop> {
+    fn run_with_helpers(self: &Arc<Self>, query: &Account, work: Work, now: Instant) -> Result<(), Stop> {
         let (Some(cores), Some(searching)) = (&self.idle_cores, &self.searching) else {
             return self.run_for(query, work);
         };
@@ -332,7 +360,7 @@ impl FairLane {
     }
 
     /// Runs a part of `query`, within the memory of its key and the time that suits this lane.
-    fn run_for(&self, query: &Account, work: Work) -> Result<(), Stop> {
+    fn run_for(self: &Arc<Self>, query: &Account, work: Work) -> Result<(), Stop> {
         // The thread's own time leaves out waits for a core, which are not the search's fault. But reading
         // it is a system call, so the first half of the limit goes by the clock, and few searches outlast that.
         let (first_check, halfway) = (OnceCell::new(), OnceCell::new());
@@ -348,6 +376,10 @@ impl FairLane {
         let has_slower_lane = self.lane != Lane::Query;
         // Memory that nobody was charged for has most likely been taken by the long queries.
         let must_stop = |counted: Duration| {
+            // No timer watches over the searches that wait for this one.
+            if self.is_patient && self.queued.load(Relaxed) > 0 {
+                self.start_threads(self.host.now());
+            }
             (has_slower_lane || query.memory.governor().is_short())
                 && (counted > limit || is_long())
         };
@@ -362,6 +394,7 @@ impl Machine for Admission {
         let is_long = query.as_ref().is_some_and(|query| query.is_long);
         let fair = match lane {
             Lane::Background => return self.machine.compute(lane, work),
+            Lane::Brief if !is_long && self.medium.has_room() => &self.medium,
             Lane::Brief if !is_long => &self.brief,
             Lane::Medium if !is_long => &self.medium,
             Lane::Brief | Lane::Medium | Lane::Query => &self.query,

@@ -160,6 +160,11 @@ impl<K, Q> Default for Round<K, Q> {
 }
 
 impl<K, Q: Queue> Round<K, Q> {
+    /// What all the members have queued.
+    pub(super) fn queued(&self) -> usize {
+        self.queued
+    }
+
     fn tidy(&mut self, now: Instant) {
         if now >= self.next_tidying {
             self.members.retain(|_, member| !member.is_forgettable(now));

@@ -349,6 +349,31 @@ async fn a_brief_search_that_goes_on_is_stopped_and_then_kept_off_the_network_th
 }
 
 #[tokio::test]
+async fn a_brief_search_joins_the_medium_lane_and_gets_a_thread_though_no_other_comes() {
+    let (host, share) = (Host::new(Admission::new(&Host::system(2), 2, true)), Share::NOBODY);
+    let thread = || std::thread::current().name().map(String::from);
+    let brief = async || account(false).run(share, Box::pin(host.compute(Lane::Brief, thread))).await;
+    assert_eq!(brief().await, Ok(thread()), "it wakes no thread while the lane is asleep");
+
+    let ((began, has_begun), (end, has_ended)) =
+        (tokio::sync::oneshot::channel(), std::sync::mpsc::channel::<()>());
+    // It sleeps, and so is never stopped for the processor time that it has used.
+    let long = move || {
+        let _ = began.send(());
+        while has_ended.recv_timeout(Duration::from_millis(20)).is_err() {
+            spend(300_000);
+        }
+    };
+    let (long_account, long) = (account(false), Box::pin(host.compute(Lane::Medium, long)));
+    let beside = async {
+        has_begun.await.unwrap();
+        assert_eq!(brief().await, Ok(Some("search".into())));
+        end.send(()).unwrap();
+    };
+    assert_eq!(tokio::join!(long_account.run(share, long), beside).0, Ok(()));
+}
+
+#[tokio::test]
 async fn a_search_that_holds_too_much_is_stopped() {
     let host = real_host();
     let greedy = Box::pin(host.compute(Lane::Query, || hold(4 << 20)));

@@ -18,9 +18,9 @@ use super::ready::{Place, Priority, Ready};
 
 /// A brief search takes about as long as this many tasks.
 const TASKS_IN_A_SEARCH: usize = 4;
-/// More waiting work than this, in tasks, is worth waking another thread for. At 14, a busy node takes
-/// up to a tenth more CPU. See `journal/cold-caches.md`.
-const MAX_WORK_WITHOUT_HELP: usize = 32;
+/// More waiting work than this, in tasks, is worth waking another thread for. Half of it takes 0.3 ms
+/// off a busy node's queries, for 2% more CPU. See `journal/search-threads.md`.
+const MAX_WORK_WITHOUT_HELP: usize = 16;
 /// Threads that never run out of work look at the sockets after this much of it.
 const WORK_BETWEEN_POLLS: usize = 16;
 /// Searches go on at this pace even when there is no end to the tasks.

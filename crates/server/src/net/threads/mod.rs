@@ -67,6 +67,13 @@ impl NetworkThreads {
         self.0.spawn(move |_| priority().into(), task)
     }
 
+    /// The same, for the calling end of a link. It sends once the requests that have come are read, so
+    /// that those for one peer share a write.
+    pub(super) fn spawn_link(&self, task: impl Future<Output = ()> + Send + 'static) -> Task<()> {
+        let priority = |has_replies| if has_replies { Priority::Begun } else { Priority::Arrival };
+        self.0.spawn(move |is_from_socket| priority(is_from_socket).into(), task)
+    }
+
     /// The same, for a client's connection. One that `is_in_a_crowd` waits for those that are open.
     pub(super) fn spawn_client(
         &self,

@@ -23,7 +23,7 @@ pub(in crate::net) enum Priority {
     Membership,
     /// Other calls between peers, and the further steps of clients' requests.
     Begun,
-    /// A client's connection whose socket has become ready.
+    /// A client's connection whose socket has become ready, or a link that has calls to send.
     Arrival,
     /// A connection that has just been accepted.
     Newcomer,

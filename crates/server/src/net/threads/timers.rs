@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 
-/// A timer stays until it is due even if nobody waits for it, so this also bounds their number.
+/// A timer that nobody waits for may stay until it is due, so this also bounds their number.
 pub(super) const MAX_SHORT_WAIT: Duration = Duration::from_millis(10);
 
 /// The earliest comes first.
@@ -23,7 +23,9 @@ impl Timers {
         ended
     }
 
-    pub fn time_to_next(&self) -> Option<Duration> {
+    pub fn time_to_next(&mut self) -> Option<Duration> {
+        // Most are for hedges that were never needed, and must wake no thread.
+        while self.0.pop_front_if(|(_, sender)| sender.is_closed()).is_some() {}
         self.0.front().map(|(due, _)| due.saturating_duration_since(Instant::now()))
     }
 
