@@ -341,7 +341,12 @@ impl FairLane {
     }
 
     /// As [`Self::run_for`], and lends it any idle cores if the node is calm.
-    fn run_with_helpers(self: &Arc<Self>, query: &Account, work: Work, now: Instant) -> Result<(), Stop> {
+    fn run_with_helpers(
+        self: &Arc<Self>,
+        query: &Account,
+        work: Work,
+        now: Instant,
+    ) -> Result<(), Stop> {
         let (Some(cores), Some(searching)) = (&self.idle_cores, &self.searching) else {
             return self.run_for(query, work);
         };

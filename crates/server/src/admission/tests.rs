@@ -352,7 +352,8 @@ async fn a_brief_search_that_goes_on_is_stopped_and_then_kept_off_the_network_th
 async fn a_brief_search_joins_the_medium_lane_and_gets_a_thread_though_no_other_comes() {
     let (host, share) = (Host::new(Admission::new(&Host::system(2), 2, true)), Share::NOBODY);
     let thread = || std::thread::current().name().map(String::from);
-    let brief = async || account(false).run(share, Box::pin(host.compute(Lane::Brief, thread))).await;
+    let brief =
+        async || account(false).run(share, Box::pin(host.compute(Lane::Brief, thread))).await;
     assert_eq!(brief().await, Ok(thread()), "it wakes no thread while the lane is asleep");
 
     let ((began, has_begun), (end, has_ended)) =
