@@ -1,7 +1,8 @@
 //! The attempts of one call: sent again when they fail, are slow or hang, until a time limit.
 //!
 //! A read hangs only when no bytes arrive, and its time limit runs from the last that did. So a full
-//! link makes calls slow, but wastes none of their work.
+//! link makes calls slow, but wastes none of their work. Nor does a store that throttles: every attempt
+//! waits for its [turn](crate::throttle), and the call gets more time.
 
 use std::future::poll_fn;
 use std::task::Poll;
@@ -38,6 +39,9 @@ const LASTING_FAILURES: u32 = 3;
 /// An outage fails every call, so each kind logs only this often.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
+/// A call gets this much longer if the store throttles, since to fail would only have its work begun again.
+const THROTTLED_EXTENSION: Duration = Duration::from_secs(25);
+
 const TOO_MANY: &str = "too many requests are waiting";
 pub(crate) const NO_REPLY: &str = "no reply in time";
 
@@ -49,17 +53,28 @@ pub struct Unreachable {
     pub reason: String,
     /// The store is well, but refuses the customer's key that the object is under.
     pub is_key_refused: bool,
+    /// Nothing was sent, because the store throttles requests and too many are waiting.
+    pub is_shed: bool,
 }
 
 impl Unreachable {
     /// For any other reason than a key.
     pub fn new(reason: String) -> Self {
-        Self { reason, is_key_refused: false }
+        Self { reason, is_key_refused: false, is_shed: false }
+    }
+
+    pub(crate) fn shed() -> Self {
+        counter!("freshet_bucket_shed_total").increment(1);
+        Self { is_shed: true, ..Self::new(TOO_MANY.into()) }
+    }
+
+    fn under_refused_key(reason: String) -> Self {
+        Self { is_key_refused: true, ..Self::new(reason) }
     }
 
     /// For a key that counts as refused, though the store has not said so.
     pub fn under_failing_key() -> Self {
-        Self { reason: "the store keeps failing to read under it".into(), is_key_refused: true }
+        Self::under_refused_key("the store keeps failing to read under it".into())
     }
 }
 
@@ -122,6 +137,7 @@ pub(crate) async fn transfer<'a, T>(
     host: &Host,
     link: &Link,
     kind: &Kind,
+    key: &str,
     progress: &Progress,
     attempt: impl Fn() -> BoxFuture<'a, Result<T, StoreError>>,
 ) -> Result<T, Unreachable> {
@@ -129,7 +145,7 @@ pub(crate) async fn transfer<'a, T>(
     loop {
         let allowed = link.while_reads_end(host, transfer.until_allowed(true)).await;
         allowed.ok_or_else(|| give_up(kind, TOO_MANY))?;
-        let mut attempts = Attempts::start(host, link, kind, progress, |_| attempt());
+        let mut attempts = Attempts::start(host, link, kind, key, progress, |_| attempt());
         attempts.waited = host.now() - joined;
         tokio::select! {
             biased;
@@ -145,6 +161,7 @@ struct Attempt<'a, T> {
     /// calls would go unseen and the threshold sink. A retry counts afresh, or an outage would
     /// pass for slowness and delay the recovery from it.
     since: Instant,
+    sent: Instant,
     /// `None` for the first.
     cause: Option<Cause>,
 }
@@ -154,8 +171,9 @@ pub(crate) struct Attempts<'a, T, Make> {
     host: &'a Host,
     link: &'a Link,
     kind: &'a Kind,
+    key: &'a str,
     progress: &'a Progress,
-    /// Makes an attempt, told whether an earlier one may have been applied.
+    /// Makes an attempt, told whether an earlier one is at all likely to have been applied.
     make: Make,
     /// Oldest first.
     outstanding: Vec<Attempt<'a, T>>,
@@ -173,6 +191,12 @@ pub(crate) struct Attempts<'a, T, Make> {
     denied_until: Instant,
     retry_at: Option<Instant>,
     backoff: Backoff,
+    /// Set while the next attempt waits for the throttle. Nothing is outstanding then.
+    is_held: bool,
+    /// Of its time limit.
+    extension: Duration,
+    was_throttled: bool,
+    has_sent: bool,
     answered: bool,
     failures: u32,
     /// Why the fate of some attempt will never be known.
@@ -183,11 +207,12 @@ impl<'a, T, Make> Attempts<'a, T, Make>
 where
     Make: FnMut(bool) -> BoxFuture<'a, Result<T, StoreError>>,
 {
-    /// Sends the first attempt. The caller has a turn in the queue.
+    /// Sends the first attempt, unless the throttle holds it. The caller has a turn in the queue.
     pub(crate) fn start(
         host: &'a Host,
         link: &'a Link,
         kind: &'a Kind,
+        key: &'a str,
         progress: &'a Progress,
         make: Make,
     ) -> Self {
@@ -196,6 +221,7 @@ where
             host,
             link,
             kind,
+            key,
             progress,
             make,
             outstanding: Vec::new(),
@@ -209,17 +235,24 @@ where
             denied_until: started,
             retry_at: None,
             backoff: BACKOFF,
+            is_held: false,
+            extension: Duration::ZERO,
+            was_throttled: false,
+            has_sent: false,
             answered: false,
             failures: 0,
             doubt: None,
         };
-        attempts.send_another(None, started);
+        attempts.send_or_hold(started);
         attempts
     }
 
     /// The bucket's next definite answer, `None` for a refusal. Sends attempts as they fall due.
     pub(crate) async fn answer(&mut self) -> Result<Option<T>, Unreachable> {
         loop {
+            if self.is_held {
+                Box::pin(self.send_in_turn()).await?;
+            }
             let timeouts = self.timeouts();
             if self.outstanding.is_empty() {
                 self.back_off();
@@ -229,7 +262,7 @@ where
                 Ok(Ok(output)) => return Ok(Some(output)),
                 Ok(Err(StoreError::Refused)) => return Ok(None),
                 Ok(Err(StoreError::KeyRefused(reason))) => {
-                    return Err(Unreachable { reason, is_key_refused: true });
+                    return Err(Unreachable::under_refused_key(reason));
                 }
                 Ok(Err(StoreError::Unacceptable(reason))) if self.failures >= LASTING_FAILURES => {
                     return Err(give_up(self.kind, &reason));
@@ -279,7 +312,7 @@ where
 
     fn deadline(&self, timeouts: Timeouts) -> Instant {
         let longest = longest_transfer(self.progress.size_bytes()) * MAX_TRICKLING;
-        self.last_progress.min(self.started + longest) + timeouts.limit
+        self.last_progress.min(self.started + longest) + timeouts.limit + self.extension
     }
 
     fn hangs_at(&self, timeouts: Timeouts) -> Instant {
@@ -300,6 +333,9 @@ where
             self.received_bytes = self.progress.received_bytes();
             self.last_progress = now;
         }
+        if self.link.throttle.is_on(now) {
+            self.extension = THROTTLED_EXTENSION;
+        }
         if now >= self.deadline(timeouts) {
             return Err(give_up(self.kind, self.doubt.as_deref().unwrap_or(NO_REPLY)));
         }
@@ -316,23 +352,52 @@ where
         } else {
             Cause::Hedge { is_overdue: self.hedges_denied > 0 }
         };
-        let bytes = self.progress.size_bytes();
-        // On a busy link, bytes that arrive slowly are taking turns with others. So would a copy.
-        let is_futile = matches!(cause, Cause::Hedge { .. })
-            && self.received_bytes > 0
-            && self.link.queue.is_busy();
-        let may_go =
-            !is_futile && self.link.resends.lock().take(cause, self.kind.is_vital(), bytes, now);
-        match (may_go, cause) {
-            (true, Cause::Hedge { .. }) => {
-                let since = self.outstanding.last().map_or(now, |slow| slow.since);
-                self.send_another(Some(cause), since);
+        match (self.may_resend(cause, now), cause) {
+            (true, Cause::Retry) if self.outstanding.is_empty() => self.send_or_hold(now),
+            (true, _) => {
+                let slow = self.outstanding.last().filter(|_| matches!(cause, Cause::Hedge { .. }));
+                self.link.throttle.charge(self.key, now);
+                self.send_another(Some(cause), slow.map_or(now, |slow| slow.since));
             }
-            (true, _) => self.send_another(Some(cause), now),
             (false, Cause::Hedge { .. }) => self.hedges_denied += 1,
             (false, Cause::Hang) => self.denied_until = now + self.host.jitter(DENIED_PAUSE),
             (false, Cause::Retry) => self.retry_at = Some(now + self.host.jitter(DENIED_PAUSE)),
         }
+        Ok(())
+    }
+
+    fn may_resend(&self, cause: Cause, now: Instant) -> bool {
+        let Link { throttle, queue, resends, .. } = self.link;
+        let is_bound = throttle.binds(self.key, now);
+        let is_futile = match cause {
+            // The rate pays for it, in place of the budget.
+            Cause::Retry if is_bound && self.outstanding.is_empty() => return true,
+            // On a busy link, bytes that arrive slowly are taking turns with others. So would a copy.
+            Cause::Hedge { .. } => is_bound || self.received_bytes > 0 && queue.is_busy(),
+            Cause::Retry | Cause::Hang => !throttle.allows_another(self.key, now),
+        };
+        let bytes = self.progress.size_bytes();
+        !is_futile && resends.lock().take(cause, self.kind.is_vital(), bytes, now)
+    }
+
+    /// For the first attempt, or a retry with nothing outstanding.
+    fn send_or_hold(&mut self, now: Instant) {
+        self.is_held = !self.link.throttle.try_take(self.key, self.kind.priority, now);
+        if !self.is_held {
+            self.send_another(self.has_sent.then_some(Cause::Retry), now);
+        }
+    }
+
+    /// The wait does not count against the time limit. Safe to cancel.
+    async fn send_in_turn(&mut self) -> Result<(), Unreachable> {
+        let (held_at, latest) = (self.host.now(), self.last_progress + THROTTLED_EXTENSION);
+        let turn = self.link.throttle.take(self.host, self.kind.priority, self.started);
+        let turn = self.host.until(latest, turn).await;
+        turn.map_err(|_| give_up(self.kind, self.doubt.as_deref().unwrap_or(TOO_MANY)))?;
+        let now = self.host.now();
+        self.extension = THROTTLED_EXTENSION.min(self.extension + (now - held_at));
+        self.is_held = false;
+        self.send_another(self.has_sent.then_some(Cause::Retry), now);
         Ok(())
     }
 
@@ -345,9 +410,9 @@ where
         let label = cause.map_or("first", Cause::label);
         counter!("freshet_bucket_requests_total", "kind" => self.kind.name, "cause" => label)
             .increment(1);
-        let in_doubt = !self.all_refused();
-        self.outstanding.push(Attempt { reply: (self.make)(in_doubt), since, cause });
-        (self.last_sent, self.retry_at, self.hedges_denied) = (self.host.now(), None, 0);
+        let (in_doubt, sent) = (!self.all_refused() && !self.was_throttled, self.host.now());
+        self.outstanding.push(Attempt { reply: (self.make)(in_doubt), since, sent, cause });
+        (self.last_sent, self.retry_at, self.hedges_denied, self.has_sent) = (sent, None, 0, true);
     }
 
     fn back_off(&mut self) {
@@ -373,8 +438,16 @@ where
             ended.map_or(Poll::Pending, Poll::Ready)
         })
         .await;
-        let Attempt { since, cause, .. } = self.outstanding.remove(index);
-        if let Err(StoreError::Failed(reason) | StoreError::Unacceptable(reason)) = &result {
+        let Attempt { since, sent, cause, .. } = self.outstanding.remove(index);
+        let is_small = self.kind.access.is_some() && self.progress.size_bytes() <= SMALL_BYTES;
+        self.link.throttle.note(self.key, &result, is_small, sent, self.host.now());
+        self.was_throttled = matches!(result, Err(StoreError::Throttled(_)));
+        if let Err(
+            StoreError::Failed(reason)
+            | StoreError::Throttled(reason)
+            | StoreError::Unacceptable(reason),
+        ) = &result
+        {
             counter!("freshet_bucket_request_errors_total", "kind" => self.kind.name).increment(1);
             self.doubt = Some(reason.clone());
             self.failures += 1;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_host::{Host, Lane};
+use freshet_host::{Host, Instant, Lane};
 use freshet_model::{Encryption, Error};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -22,8 +22,9 @@ use crate::queue::{Cost, MIN_READ_BYTES, Permit, Priority, Queue};
 use crate::rewrites::RecentSwaps;
 use crate::sparing::Room;
 use crate::store::KEYS_PER_REQUEST;
+use crate::throttle::EVERYWHERE;
 use crate::withheld::{self, RefusedPrefixes};
-use crate::{Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag, Trial};
+use crate::{CANARIES, Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag, Trial};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
 pub const PART_BYTES: u64 = 2 << 20;
@@ -45,6 +46,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const KEYS_PER_SLOW_DELETION: usize = 32;
 /// After so many failed calls a deletion stops. Finding one key in a full batch takes up to twenty.
 const MAX_FAILED_DELETIONS: usize = 32;
+/// Work that has not begun is refused if its first request would wait longer for the throttle.
+const MAX_WAIT_TO_BEGIN: Duration = Duration::from_secs(1);
 /// One call that counts no bytes against the window.
 pub(crate) const NO_BYTES: Cost = Cost { requests: 1, bytes: 0 };
 
@@ -196,6 +199,24 @@ impl Bucket {
         self.link.transfers.are_arriving(self.host.now())
     }
 
+    /// Whether the store as a whole limits this process's rate of requests, or did a few seconds ago. It is not
+    /// while the store serves none at all. Work that can do with fewer requests should then make fewer.
+    pub fn is_throttled(&self) -> bool {
+        self.link.throttle.is_on(self.host.now())
+    }
+
+    /// When a process that `began` to wait for the bucket then should give up, if its `patience` is for a store that
+    /// is silent or fails. One that throttles would only be asked for more by a process that exits and starts again.
+    pub fn gives_up_at(&self, began: Instant, patience: Duration) -> Instant {
+        began.max(self.link.throttle.last_objection()) + patience
+    }
+
+    /// Refuses work of this `priority` before it begins, if the throttle holds up so much that it could not end soon.
+    pub fn admit(&self, priority: Priority) -> Result<(), Unreachable> {
+        let wait = self.link.throttle.wait(priority, self.host.now());
+        if wait > MAX_WAIT_TO_BEGIN { Err(Unreachable::shed()) } else { Ok(()) }
+    }
+
     /// The calls' outcomes are noted like those of any others.
     async fn check_path(self) {
         let never = Precondition::Matches(Tag("1".into()));
@@ -275,7 +296,7 @@ impl Bucket {
         self.check_not_withheld(key).await?;
         let Some(run) = &self.run else {
             let attempt = || self.store.get_watched(key, None, progress);
-            return self.call(&self.kinds.get, progress, attempt).await;
+            return self.call(&self.kinds.get, key, progress, attempt).await;
         };
         let read = |limit: Option<u64>| self.get_in_run(run, key, limit.map(|it| 0..it), progress);
         if self.is_sparing { self.room.get(read).boxed().await } else { read(None).await }
@@ -297,11 +318,12 @@ impl Bucket {
         Ok(found)
     }
 
-    /// As `get`, but exactly one request, with a time limit. It never queues.
+    /// As `get`, but exactly one request, with a time limit. It never queues, nor waits for the throttle.
     pub async fn get_once(&self, key: &str) -> Result<Option<Object>, Unreachable> {
         counter!("freshet_bucket_requests_total", "kind" => "get_once", "cause" => "first")
             .increment(1);
         let sent = self.host.now();
+        self.link.throttle.charge(EVERYWHERE, sent);
         let (mut read, limit) = (self.store.get(key, None), sent + SINGLE_REQUEST_LIMIT);
         let late_at = limit.min(sent + self.link.transfers.late_after());
         let mut reply = self.host.until(late_at, &mut read).await;
@@ -310,8 +332,14 @@ impl Bucket {
             reply = self.host.until(limit, read).await;
         }
         self.link.transfers.note_end(sent, matches!(reply, Ok(Ok(_))), self.host.now());
-        self.link.monitor.lock().note_delay(self.host.now() - sent);
-        reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into()))).map_err(|error| {
+        let reply = reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into())));
+        // A refusal comes at once, so it would make the store seem quick.
+        if !matches!(reply, Err(StoreError::Throttled(_))) {
+            self.link.monitor.lock().note_delay(self.host.now() - sent);
+        }
+        let scope = if key.starts_with(CANARIES) { key } else { EVERYWHERE };
+        self.link.throttle.note(scope, &reply, true, sent, self.host.now());
+        reply.map_err(|error| {
             counter!("freshet_bucket_calls_failed_total", "kind" => "get_once").increment(1);
             Unreachable::new(error.to_string())
         })
@@ -327,6 +355,7 @@ impl Bucket {
     ) -> Result<Tag, Unreachable> {
         counter!("freshet_bucket_requests_total", "kind" => "put_once", "cause" => "first")
             .increment(1);
+        self.link.throttle.charge(key, self.host.now());
         self.once(self.store.put(key, body, when)).await
     }
 
@@ -357,13 +386,17 @@ impl Bucket {
     }
 
     /// As `get_range`, in a turn that the caller has got from the [queue](Self::queue). Only the first
-    /// part goes in that turn, and any others queue by themselves.
+    /// part goes in that turn, and any others queue by themselves. Records serve only one query, so they must be
+    /// [admitted](Self::admit).
     pub async fn get_range_in_turn(
         &self,
         permit: &Permit,
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
+        if permit.priority() == Priority::Records {
+            self.admit(Priority::Records)?;
+        }
         let parts = match permit.priority() {
             Priority::Fill | Priority::AwaitedFill => {
                 (&self.kinds.download, MAX_DOWNLOAD_PART_BYTES)
@@ -420,11 +453,11 @@ impl Bucket {
         let size = Progress::of_size(body.len() as u64);
         let stored = if body.len() >= LARGE_PUT_BYTES {
             let attempt = || self.doubt.watch(self.store.put_large(key, body.clone(), &size));
-            self.call(&self.kinds.large_put, &size, attempt).await
+            self.call(&self.kinds.large_put, key, &size, attempt).await
         } else {
             let attempt =
                 || self.doubt.watch(self.store.put(key, body.clone(), Precondition::None));
-            self.call(&self.kinds.put, &size, attempt).await.map(drop)
+            self.call(&self.kinds.put, key, &size, attempt).await.map(drop)
         };
         self.note_outcome(stored, || Trial::of_write(key, body.len()))
     }
@@ -434,7 +467,7 @@ impl Bucket {
         let _relay =
             if self.store.relays_copies() { self.relays.acquire().await.ok() } else { None };
         let attempt = || self.doubt.watch(self.store.copy(from, to));
-        self.call(&self.kinds.copy, &Progress::of_size(bytes), attempt).await
+        self.call(&self.kinds.copy, to, &Progress::of_size(bytes), attempt).await
     }
 
     /// Deletes the keys; absent ones are no error.
@@ -442,10 +475,8 @@ impl Bucket {
         let (mut keys, mut size) = (keys, self.store.keys_per_deletion());
         while !keys.is_empty() {
             let (batch, rest) = keys.split_at(size.min(keys.len()));
-            match self
-                .call(&self.kinds.delete, &Progress::default(), || self.store.delete(batch))
-                .await
-            {
+            let attempt = || self.store.delete(batch);
+            match self.call(&self.kinds.delete, &batch[0], &Progress::default(), attempt).await {
                 Ok(()) => keys = rest,
                 Err(error) if error.reason == NO_REPLY && batch.len() > KEYS_PER_SLOW_DELETION => {
                     size = KEYS_PER_SLOW_DELETION;
@@ -495,7 +526,7 @@ impl Bucket {
         limit: usize,
     ) -> Result<Vec<Listed>, Unreachable> {
         let attempt = || self.store.list(prefix, after, limit.min(KEYS_PER_REQUEST));
-        self.call(&self.kinds.list, &Progress::default(), attempt).await
+        self.call(&self.kinds.list, prefix, &Progress::default(), attempt).await
     }
 
     pub(crate) async fn turn(&self, kind: &Kind, cost: Cost) -> Result<Permit, Unreachable> {
@@ -506,11 +537,12 @@ impl Bucket {
     pub(crate) async fn call<'a, T>(
         &self,
         kind: &Kind,
+        key: &str,
         progress: &Progress,
         attempt: impl Fn() -> BoxFuture<'a, Result<T, StoreError>>,
     ) -> Result<T, Unreachable> {
         let _permit = self.turn(kind, NO_BYTES).await?;
-        Attempts::start(&self.host, &self.link, kind, progress, |_| attempt()).success().await
+        Attempts::start(&self.host, &self.link, kind, key, progress, |_| attempt()).success().await
     }
 
     /// It is boxed, or its callers' futures would be nested too deeply for the compiler.
@@ -522,7 +554,7 @@ impl Bucket {
         progress: &'a Progress,
     ) -> BoxFuture<'a, Result<Option<Object>, Unreachable>> {
         let attempt = move || self.store.get_watched(key, range.clone(), progress);
-        let transfer = attempts::transfer(&self.host, &self.link, kind, progress, attempt);
+        let transfer = attempts::transfer(&self.host, &self.link, kind, key, progress, attempt);
         transfer.map(|read| self.note_outcome(read, || Trial::of_read(key))).boxed()
     }
 }

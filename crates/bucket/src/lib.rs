@@ -1,8 +1,8 @@
 //! The bucket: conditional writes with settled outcomes, and hedged reads.
 //!
 //! A [`Store`] makes single requests. A [`Bucket`] turns them into calls that end in bounded time
-//! and say truthfully what happened. All of a process's calls share one [`queue`], and one budget for
-//! sending requests again.
+//! and say truthfully what happened. All of a process's calls share one [`queue`], one budget for
+//! sending requests again, and one rate if the store throttles them.
 
 mod attempts;
 mod bucket;
@@ -21,12 +21,14 @@ mod memory_store;
 mod pace;
 mod probe;
 pub mod queue;
+mod rate;
 mod resends;
 mod rewrites;
 mod settle;
 mod sparing;
 mod store;
 mod store_clock;
+mod throttle;
 mod transfers;
 mod trial;
 mod uncommitted;

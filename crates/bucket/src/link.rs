@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::health::Monitor;
 use crate::queue::{Cost, Limits, MIN_READ_BYTES, Permit, Priority, Queue};
 use crate::resends::Resends;
+use crate::throttle::Throttle;
 use crate::transfers::Transfers;
 use crate::window::{self, Window};
 
@@ -33,6 +34,7 @@ pub(crate) struct Link {
     pub resends: Mutex<Resends>,
     pub monitor: Mutex<Monitor>,
     pub transfers: Transfers,
+    pub throttle: Throttle,
     window: Mutex<Window>,
     last_read: Mutex<Instant>,
 }
@@ -70,6 +72,7 @@ impl Link {
             resends: Mutex::new(Resends::new()),
             monitor: Mutex::default(),
             transfers: Transfers::new(),
+            throttle: Throttle::new(),
             window: Mutex::new(Window::new()),
             last_read: Mutex::default(),
         }

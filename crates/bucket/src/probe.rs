@@ -46,8 +46,8 @@ impl Bucket {
                     };
                     self.store.put(&key, Bytes::new(), never).map(is_answered).boxed()
                 };
-                if self.call(&self.kinds.conditional, &Progress::default(), in_vain).await.is_err()
-                {
+                let size = &Progress::default();
+                if self.call(&self.kinds.conditional, &key, size, in_vain).await.is_err() {
                     return false;
                 }
                 let created = self.create(WRITTEN_KEY, zeros).await;
@@ -140,6 +140,6 @@ impl Bucket {
             })
             .boxed()
         };
-        self.call(&self.kinds.conditional, &Progress::default(), attempt).await?
+        self.call(&self.kinds.conditional, key, &Progress::default(), attempt).await?
     }
 }

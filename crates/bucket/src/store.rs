@@ -68,6 +68,9 @@ pub enum StoreError {
     /// The store will not use the customer's key that the object is under, or was to be.
     #[error("{0}")]
     KeyRefused(String),
+    /// The store asks for fewer requests. It does not promise that a write was not applied.
+    #[error("{0}")]
+    Throttled(String),
     /// Anything else. A write may have been applied, or may yet be.
     #[error("{0}")]
     Failed(String),

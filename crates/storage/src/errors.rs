@@ -1,6 +1,7 @@
 //! How the failures of lower layers become the API's errors.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use freshet_bucket::Unreachable;
 use freshet_format::ReadError;
@@ -20,6 +21,10 @@ pub fn not_found(name: &Name) -> Error {
 pub fn unreachable(error: Unreachable) -> Error {
     if error.is_key_refused {
         return Error::KeyRefused(error.reason);
+    }
+    if error.is_shed {
+        let reason = "the bucket is throttling requests".into();
+        return Error::Overloaded { reason, retry_after: Duration::from_secs(1) };
     }
     tracing::debug!(%error, "bucket request failed");
     unavailable("the bucket is unreachable")

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use crate::faults::{Defect, Fate, Faults, Latency, Mishap, Operation};
 use crate::links::{Direction, Links, SLICE_BYTES};
 use crate::quirks::HANG_UP_HEADER;
+use crate::rate_limit::Turns;
 use crate::stats::{Counters, Counts};
 use crate::store::Store;
 
@@ -24,6 +25,8 @@ pub(crate) struct Shared {
     pub faults: watch::Sender<Faults>,
     pub counters: Mutex<Counters>,
     pub links: Links,
+    pub started: Instant,
+    pub turns: Mutex<Turns>,
 }
 
 /// The access key that a request came with.
@@ -40,11 +43,19 @@ pub(crate) struct Call {
 }
 
 impl Call {
-    /// Waits out any cut, then counts the request.
+    /// Waits out any cut, counts the request, and waits for its turn under any limit on the rate.
     pub async fn admit(shared: &Arc<Shared>, client: Client, call: Operation, key: &str) -> Self {
         wait_while(shared, |faults| faults.holds_requests(&client.0)).await;
         shared.counters.lock().count_request(&client.0, call, key);
-        let fate = shared.faults.borrow().draw(shared.latency, &client.0, call, key);
+        let mut fate = shared.faults.borrow().draw(shared.latency, &client.0, call, key);
+        let limit = shared.faults.borrow().rate_limit;
+        match limit.map(|limit| shared.turns.lock().book(limit, shared.started.elapsed())) {
+            Some(Some(wait)) => sleep_until(Instant::now() + wait).await,
+            Some(None) => {
+                (fate.mishap, fate.reply_after) = (Some(Mishap::Unavailable), Duration::ZERO);
+            }
+            None => {}
+        }
         Self { shared: Arc::clone(shared), client, key: key.into(), fate }
     }
 

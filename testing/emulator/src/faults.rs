@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::quirks::Quirk;
+use crate::rate_limit::RateLimit;
 
 /// In a list of clients, stands for all of them.
 pub const EVERYONE: &str = "*";
@@ -93,6 +94,9 @@ pub struct Faults {
     pub clients: BTreeMap<String, Profile>,
     /// The cap on all clients together, in megabytes a second each way.
     pub total_mb_s: Option<f64>,
+    /// The cap on their requests together.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rate_limit: Option<RateLimit>,
     /// The habits of other stores that it imitates.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub quirks: Vec<Quirk>,

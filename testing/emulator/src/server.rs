@@ -80,6 +80,8 @@ impl Emulator {
             faults: Default::default(),
             counters: Default::default(),
             links: Default::default(),
+            started: tokio::time::Instant::now(),
+            turns: Default::default(),
         });
         let listener = bind(listen).with_context(|| format!("listening on {listen}"))?;
         let address = listener.local_addr()?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use freshet_local::{EVERYONE, Faults, Latency, LocalCluster, Process, Profile};
+use freshet_local::{EVERYONE, Faults, Latency, LocalCluster, Process, Profile, RateLimit};
 use futures::future::try_join_all;
 use rand::seq::SliceRandom;
 use rand::{random_bool, random_range};
@@ -47,6 +47,8 @@ enum ProcessFault {
 enum BucketFault {
     Slow,
     Unavailable,
+    /// It serves only so many requests a second, and refuses or queues the rest.
+    Throttled,
     Conflicts,
     DroppedReplies,
     LatePuts,
@@ -72,9 +74,9 @@ const PROCESS_FAULTS: [ProcessFault; 11] = {
         CutFromRoster,
     ]
 };
-const BUCKET_FAULTS: [BucketFault; 9] = {
+const BUCKET_FAULTS: [BucketFault; 10] = {
     use BucketFault::*;
-    [Slow, Unavailable, Conflicts, DroppedReplies, LatePuts, Everything, CutOff, Killed, Paused]
+    [Slow, Unavailable, Throttled, Conflicts, DroppedReplies, LatePuts, Everything, CutOff, Killed, Paused]
 };
 
 fn deck<T: Copy, const N: usize>(mut kinds: [T; N]) -> impl Iterator<Item = T> {
@@ -227,13 +229,14 @@ impl<'a> Injector<'a> {
         }
         self.change(|faults| match fault {
             BucketFault::CutOff => faults.cut.push(EVERYONE.into()),
+            BucketFault::Throttled => faults.rate_limit = Some(rate_limit()),
             _ => faults.all = profile(fault),
         })
         .await?;
         sleep(length).await;
         self.change(|faults| {
             faults.cut.retain(|client| client != EVERYONE);
-            faults.all = Profile::default();
+            (faults.all, faults.rate_limit) = (Profile::default(), None);
         })
         .await
     }
@@ -243,6 +246,11 @@ impl<'a> Injector<'a> {
         change(&mut in_force);
         self.cluster.set_faults(&in_force).await
     }
+}
+
+fn rate_limit() -> RateLimit {
+    let per_second = random_range(30..600).try_into().expect("it is not zero");
+    RateLimit { per_second, queues: random_bool(0.5) }
 }
 
 fn profile(fault: BucketFault) -> Profile {

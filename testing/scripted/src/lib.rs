@@ -39,6 +39,8 @@ pub enum Fate {
     /// Applied without regard to its precondition.
     Unconditional,
     Fails,
+    /// Told at once to slow down.
+    Throttled,
     Hangs,
 }
 
@@ -58,6 +60,7 @@ pub struct Scripted {
     weather: Mutex<Weather>,
     link: Mutex<Option<Link>>,
     pages: Mutex<Option<Pages>>,
+    throttled_prefix: Mutex<Option<&'static str>>,
 }
 
 /// Carries one body after another, even if nobody waits for it any more.
@@ -84,6 +87,7 @@ impl Scripted {
             next_puts: Mutex::default(),
             link: Mutex::default(),
             pages: Mutex::default(),
+            throttled_prefix: Mutex::default(),
             weather: Mutex::new(Box::new(|_| Fate::Takes(ROUND_TRIP))),
         });
         (store.clone(), Bucket::new(host, store))
@@ -100,6 +104,11 @@ impl Scripted {
     /// Decides the fate of every other request.
     pub fn weather(&self, fate: impl Fn(&Host) -> Fate + Send + 'static) {
         *self.weather.lock() = Box::new(fate);
+    }
+
+    /// Tells every read under `prefix` to slow down.
+    pub fn throttle_under(&self, prefix: &'static str) {
+        *self.throttled_prefix.lock() = Some(prefix);
     }
 
     /// Answers every listing with the page that is made from its cursor, whatever is stored.
@@ -136,6 +145,7 @@ impl Scripted {
         let (before, after) = match fate {
             Fate::Takes(time) => (time / 2, time / 2),
             Fate::SlowReply(time) => (Duration::ZERO, time),
+            Fate::Throttled => (ms(1), ms(1)),
             _ => (ROUND_TRIP / 2, ROUND_TRIP / 2),
         };
         self.host.sleep(before).await;
@@ -144,6 +154,7 @@ impl Scripted {
             Fate::Takes(_) | Fate::SlowReply(_) | Fate::Unconditional => apply.await,
             Fate::ReplyLost => apply.await.map_or_else(|_| failure(), |_| failure()),
             Fate::AppliedLate(_) | Fate::Fails => failure(),
+            Fate::Throttled => Err(StoreError::Throttled("scripted".into())),
             Fate::Conflict => Err(StoreError::Refused),
             Fate::Hangs => pending().await,
         };
@@ -170,7 +181,8 @@ impl Scripted {
         progress: &Progress,
     ) -> Result<Option<Object>, StoreError> {
         self.gets.fetch_add(1, Ordering::Relaxed);
-        let found = self.meet(None, self.objects.get(key, range)).await?;
+        let prefix = self.throttled_prefix.lock().filter(|it| key.starts_with(it));
+        let found = self.meet(prefix.map(|_| Fate::Throttled), self.objects.get(key, range)).await?;
         let bytes = found.as_ref().map_or(0, |object| object.body.len());
         progress.announce(bytes as u64);
         self.bytes_read.fetch_add(bytes as u64, Ordering::Relaxed);

@@ -1,5 +1,6 @@
 //! What the library's errors mean, by the status and the code that the store sent.
 
+use http::StatusCode;
 use object_store::{Error, RetryError};
 
 use crate::StoreError;
@@ -18,14 +19,37 @@ const UNACCEPTABLE: [&str; 5] = [
 const DENIALS: [&str; 4] =
     ["AuthorizationHeaderMalformed", "ExpiredToken", "InvalidToken", "TokenRefreshRequired"];
 
+/// How stores ask for fewer requests, beside the 429 of Google, R2 and others. Any other 503 is a failure.
+const THROTTLING: [&str; 7] = [
+    // S3, and MinIO.
+    "SlowDown",
+    "SlowDownRead",
+    "SlowDownWrite",
+    "RequestLimitExceeded",
+    // Azure.
+    "ServerBusy",
+    // SeaweedFS.
+    "ErrTooManyRequest",
+    "ErrRequestBytesExceed",
+];
+
 pub(super) fn failed(error: impl ToString) -> StoreError {
     StoreError::Failed(error.to_string())
+}
+
+/// For a request that needed no customer's key.
+pub(super) fn failed_or_throttled(error: Error) -> StoreError {
+    let status = find_cause(&error).and_then(RetryError::status);
+    if status == Some(StatusCode::TOO_MANY_REQUESTS) || has_code(&error, &THROTTLING) {
+        return StoreError::Throttled(error.to_string());
+    }
+    failed(error)
 }
 
 /// For a request that may have needed a customer's key.
 pub(super) fn failed_request(error: Error) -> StoreError {
     let refusal = find_cause(&error).map(|KeyRefusal(reason)| reason.clone());
-    refusal.map_or_else(|| failed(error), StoreError::KeyRefused)
+    refusal.map_or_else(|| failed_or_throttled(error), StoreError::KeyRefused)
 }
 
 /// The store's own error in `error`, if there is one.

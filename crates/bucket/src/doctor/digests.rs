@@ -16,7 +16,7 @@ pub(super) async fn check(subject: &Subject) -> Result<(), Finding> {
         let (key, body) = (subject.key("digests", bytes), filled_with(1));
         let damaged = || bucket.store.refuses_damage(&key, body.clone()).boxed();
         let size = Progress::of_size(bytes as u64);
-        let is_refused = bucket.call(&bucket.kinds.conditional, &size, damaged).await?;
+        let is_refused = bucket.call(&bucket.kinds.conditional, &key, &size, damaged).await?;
         let is_absent = bucket.get_range(&key, 0..1).await?.is_none();
         require(is_refused && is_absent, &format!("it took {bytes} bytes with a wrong digest"))?;
 

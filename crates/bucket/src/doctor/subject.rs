@@ -12,6 +12,9 @@ use crate::{Bucket, Precondition, StoreError, Tag, Unreachable};
 pub(super) const PAUSE_BEFORE_REWRITING: Duration = Duration::from_millis(1100);
 /// A store that queues the writers of one key can take many seconds over the last of them.
 const REQUEST_LIMIT: Duration = Duration::from_secs(30);
+/// One refusal would otherwise have all the checks made again.
+const MAX_THROTTLED_WRITES: usize = 8;
+const THROTTLED_PAUSE: Duration = Duration::from_millis(500);
 
 /// Why a check, or one round of it, did not pass. The worse comes first.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,15 +57,21 @@ impl Subject {
         key
     }
 
-    /// A write to a key that is deleted afterwards. It is sent only once: an attempt that was given up could
-    /// land after the deletion, and would rightly bring the key back.
+    /// A write to a key that is deleted afterwards. It is sent again only if it is told to slow down: an attempt that
+    /// was given up could land after the deletion, and would rightly bring the key back.
     pub(super) async fn write_once(
         &self,
         key: &str,
         body: Bytes,
         when: Precondition,
     ) -> Result<Tag, Finding> {
-        let reply = self.once(self.bucket.store.put(key, body, when)).await;
+        let write = || self.once(self.bucket.store.put(key, body.clone(), when.clone()));
+        let (host, mut reply) = (&self.bucket.host, write().await);
+        for _ in 0..MAX_THROTTLED_WRITES {
+            let Err(StoreError::Throttled(_)) = reply else { break };
+            host.sleep(host.jitter(THROTTLED_PAUSE)).await;
+            reply = write().await;
+        }
         reply.map_err(|error| Finding::Unknown(error.to_string()))
     }
 

@@ -12,3 +12,4 @@ mod quirks;
 mod relaying;
 mod settling;
 mod sparing;
+mod throttling;

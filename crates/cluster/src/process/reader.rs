@@ -2,12 +2,16 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_host::Instant;
 
 use super::roster_floor;
 use super::state::{Shared, State, Trust};
 use crate::{ROSTER_KEY, Roster};
+
+/// These reads wait for no turn. Hurried ones would take all that a store which throttles has to give.
+const THROTTLED_SPACING: Duration = Duration::from_millis(200);
 
 pub(super) async fn run(shared: Arc<Shared>) {
     loop {
@@ -22,6 +26,9 @@ pub(super) async fn run(shared: Arc<Shared>) {
             }
             state.freshness.lease.next_read()
         };
+        if shared.bucket.is_throttled() {
+            shared.host.sleep(THROTTLED_SPACING).await;
+        }
         let _ = shared.host.until(due, shared.reader_wanted.notified()).await;
     }
 }

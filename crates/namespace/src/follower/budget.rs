@@ -3,10 +3,12 @@
 //! A probe makes about 70 reads, which take as much CPU as dozens of queries. When nodes are short of
 //! CPU, owners answer late. If that set off probes, they would answer later still, and the cluster would
 //! collapse. So a busy node does not probe, and an idle one spends only a part of its time on it.
+//! Nor does one probe a store that throttles, where it would take the requests that the owner or its successor needs.
 //! Queries wait meanwhile, for a turn or for an owner. See `journal/late-owners.md`.
 
 use std::time::Duration;
 
+use freshet_bucket::Bucket;
 use freshet_host::{Host, Instant};
 use tokio::sync::Mutex;
 
@@ -22,16 +24,17 @@ const BUSY_SEARCH_DELAY: Duration = Duration::from_millis(5);
 /// A token bucket, whose turns go to followers in the order in which they ask.
 pub(super) struct ProbeBudget {
     host: Host,
+    bucket: Bucket,
     interval: Duration,
     /// When all the probes so far will have been paid for. The lock is fair, so it is the queue.
     paid_at: Mutex<Instant>,
 }
 
 impl ProbeBudget {
-    pub fn new(host: Host, search_threads: usize) -> Self {
+    pub fn new(host: Host, bucket: Bucket, search_threads: usize) -> Self {
         let per_second = PROBES_PER_THREAD_SECOND * search_threads.clamp(1, MAX_THREADS);
         let interval = Duration::from_secs(1) / per_second as u32;
-        Self { host, interval, paid_at: Mutex::default() }
+        Self { host, bucket, interval, paid_at: Mutex::default() }
     }
 
     /// Waits until a probe may begin, and counts it. It gives up once the probe is not wanted.
@@ -39,7 +42,9 @@ impl ProbeBudget {
         let mut paid_at = self.paid_at.lock().await;
         while is_wanted() {
             let now = self.host.now();
-            if let Some(later) = pay(*paid_at, self.interval, self.host.search_delay(), now) {
+            if !self.bucket.is_throttled()
+                && let Some(later) = pay(*paid_at, self.interval, self.host.search_delay(), now)
+            {
                 *paid_at = later;
                 return true;
             }

@@ -76,8 +76,9 @@ pub struct Followers {
 impl Followers {
     /// For a node that follows nothing yet.
     pub fn new(context: &Context, upstream: Arc<dyn Upstream>) -> Self {
+        let (host, bucket) = (context.host.clone(), context.bucket.clone());
         let probe_budget =
-            Arc::new(ProbeBudget::new(context.host.clone(), context.settings.search_threads));
+            Arc::new(ProbeBudget::new(host, bucket, context.settings.search_threads));
         Self { upstream, joint_questions: Arc::default(), probe_budget }
     }
 }

@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use freshet_bucket::queue::Priority;
 use freshet_cluster::{Incarnation, Standing};
 use freshet_host::{Instant, Share};
 use freshet_model::{Error, Name};
@@ -29,7 +30,7 @@ use freshet_namespace::{
     Upstream, no_longer_owner,
 };
 use freshet_search::Purpose;
-use freshet_storage::errors::{report_damage, unavailable};
+use freshet_storage::errors::{report_damage, unavailable, unreachable};
 use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::lineage::current_head::{
     NameNote, note_used, read_current_head, read_name_note,
@@ -318,6 +319,8 @@ impl Registry {
         if self.context.memory.is_short() {
             return Err(unavailable("this node is short of memory").into());
         }
+        // The openings that have begun must end first.
+        self.context.bucket.admit(Priority::Replay).map_err(unreachable)?;
         let (sender, receiver) = oneshot::channel();
         let (show, preview) = oneshot::channel();
         let (intent, preview) =

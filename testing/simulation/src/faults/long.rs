@@ -17,7 +17,7 @@ use crate::world::{Obstruction, Phase, Step, Weather, ms};
 /// Longer than any request of the earlier faults can stay on its way.
 const CALM_BEFORE: Duration = ms(20_000);
 
-const FAULTS: [Fault; 24] = [
+const FAULTS: [Fault; 26] = [
     Fault::Crash,
     Fault::CrashAll,
     Fault::Stop,
@@ -25,6 +25,8 @@ const FAULTS: [Fault; 24] = [
     Fault::Partition,
     Fault::CutFromBucket,
     Fault::BucketOutage,
+    Fault::Throttle,
+    Fault::Throttle,
     Fault::Depose,
     Fault::Zombie,
     Fault::Obstruct,

@@ -43,6 +43,8 @@ pub(crate) enum Fault {
     /// Between one process and the bucket, one way or both.
     CutFromBucket,
     BucketOutage,
+    /// The bucket limits its rate of requests, often while a process crashes.
+    Throttle,
     WrongEviction,
     /// An owner is evicted and hears of it from nobody, while clients still reach it.
     Depose,
@@ -100,7 +102,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 22] = [
+    pub(crate) const ALL: [Self; 23] = [
         Self::Crash,
         Self::CrashAll,
         Self::Stop,
@@ -109,6 +111,7 @@ impl Fault {
         Self::Partition,
         Self::CutFromBucket,
         Self::BucketOutage,
+        Self::Throttle,
         Self::WrongEviction,
         Self::Depose,
         Self::DeposeTwice,
@@ -235,6 +238,7 @@ impl Strike {
             }
             Fault::CutFromBucket => self.cut(place, Place::Bucket).await,
             Fault::BucketOutage => self.cut(Place::Processes, Place::Bucket).await,
+            Fault::Throttle => self.throttle().await,
             Fault::WrongEviction => world.evict(victim),
             Fault::Depose => self.depose().await,
             Fault::DeposeTwice => _ = tokio::join!(biased; self.depose(), self.strike_successor()),
@@ -286,6 +290,13 @@ impl Strike {
             }
             self.fleet.start(victim);
         }
+    }
+
+    async fn throttle(&self) {
+        let World { storage, dice, .. } = &**self.world();
+        storage.limit_rate(dice.pick(&[20, 50, 100, 300]), dice.chance(0.5));
+        if dice.chance(0.5) { self.crash(&[self.victim]).await } else { self.linger().await }
+        storage.limit_rate(0, false);
     }
 
     async fn stop(&self, victim: usize) {

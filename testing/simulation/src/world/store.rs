@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -14,6 +15,7 @@ use freshet_bucket::{
     Bucket, Listed, MemoryStore, Object, Precondition, Progress, Store, StoreError, Tag,
 };
 use freshet_cluster::{Member, PULSES_PREFIX, ROSTER_FLOOR_KEY, ROSTER_KEY, Roster};
+use freshet_emulator::{RateLimit, Turns};
 use freshet_format::{Block, BlockKey, ObjectId, envelope};
 use freshet_host::Host;
 use freshet_model::{CustomerKey, Encryption, Name};
@@ -122,6 +124,9 @@ pub struct Storage {
     lies: Mutex<BTreeMap<String, Option<Bytes>>>,
     locked: Mutex<BTreeSet<String>>,
     throttle: Mutex<Throttle>,
+    rate_limit: Mutex<Option<(RateLimit, Turns)>>,
+    /// How many requests that limit has refused.
+    excess_requests: AtomicUsize,
     /// Which keys it refuses.
     pub customer_keys: CustomerKeys,
     /// The first keys of the log slots that a fault has harmed.
@@ -179,6 +184,8 @@ impl Default for Storage {
             lies: Mutex::default(),
             locked: Mutex::default(),
             throttle: Mutex::default(),
+            rate_limit: Mutex::default(),
+            excess_requests: AtomicUsize::new(0),
             customer_keys: CustomerKeys::default(),
             spoilt_slots: Mutex::default(),
         }
@@ -195,6 +202,30 @@ impl Storage {
     /// start under a limit on all keys know of it, as they do on Google's store.
     pub fn throttle(&self, prefix: &'static str, interval: Duration) {
         *self.throttle.lock() = Throttle { prefix, interval, written: BTreeMap::new() };
+    }
+
+    /// From now on it serves so many requests a second, or with 0 any number. It refuses the rest, unless it `queues`.
+    pub fn limit_rate(&self, per_second: u32, queues: bool) {
+        let limit = per_second.try_into().ok().map(|per_second| RateLimit { per_second, queues });
+        let mut in_force = self.rate_limit.lock();
+        let turns = in_force.take().map(|(_, turns)| turns).unwrap_or_default();
+        *in_force = limit.map(|limit| (limit, turns));
+    }
+
+    /// How many requests were told to slow down since this was last called.
+    pub fn take_excess_requests(&self) -> usize {
+        self.excess_requests.swap(0, Ordering::Relaxed)
+    }
+
+    /// False if the request is refused.
+    async fn await_turn(&self, now: Duration) -> bool {
+        let booked = self.rate_limit.lock().as_mut().map(|(limit, turns)| turns.book(*limit, now));
+        match booked {
+            Some(Some(wait)) if !wait.is_zero() => sleep(wait).await,
+            Some(None) => _ = self.excess_requests.fetch_add(1, Ordering::Relaxed),
+            _ => {}
+        }
+        booked != Some(None)
     }
 
     /// From now on, a request to delete any of `keys` fails as a whole, and no other does.
@@ -399,6 +430,10 @@ impl Connection {
         self.world.transfer(self.address, body_bytes, drop).await;
         sleep(outward).await;
         self.world.network.cross(self.place(), Place::Bucket).await;
+        if !self.world.storage.await_turn(self.world.now()).await {
+            self.world.network.cross(Place::Bucket, self.place()).await;
+            return Err(StoreError::Throttled("503 SlowDown".into()));
+        }
         let is_unavailable = !self.world.pass(&passage, Phase::Before).await
             || self.happens(|weather| weather.unavailable);
         let outcome = if is_unavailable { Err(failed("503")) } else { apply.await };
@@ -503,7 +538,7 @@ impl Store for Connection {
         world.note(&body);
         let apply = async move {
             if !world.storage.throttle.lock().admits(&key, world.now()) {
-                return Err(failed("429"));
+                return Err(StoreError::Throttled("429".into()));
             }
             world.storage.customer_keys.check(&encryption)?;
             let namespace = key.strip_prefix(paths::HEADS);

@@ -61,6 +61,7 @@ mod stamps;
 mod standby_copies;
 mod thorough_purging;
 mod throttled_keys;
+mod throttled_store;
 mod traps;
 mod undeletion;
 mod undo;

@@ -101,6 +101,10 @@ pub(super) async fn run(
         if host.now() < next_turn {
             host.sleep_until(next_turn).await;
         }
+        // An entry costs the same requests however many batches it holds.
+        if tenure.context.bucket.is_throttled() {
+            drop(unsettled.write().await);
+        }
         // Taken first, so that nothing is sequenced and then has to wait to be sent.
         let place = commits.reserve().await.map_err(|_| no_longer_owner())?;
         let mut turn = group_commit.lock().await;

@@ -1,0 +1,244 @@
+//! How many requests a second this process may send, learnt from what becomes of them. No clock, no I/O.
+//!
+//! There is no limit until the store shows that it has one, by refusing requests or by queueing them. The rate is
+//! then cut to a little under what was served, and grows again, ever faster, while nothing is refused or late.
+//!
+//! Two things look like a limit and are none: a store that has become slow, and one that refuses a share of all
+//! requests. Only a trial tells them apart. If sending less does not help, that delay or that share is borne.
+//! See `journal/throttling.md`.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use freshet_host::Instant;
+
+/// Enough for the roster, the pulse and one commit after another.
+const MIN_RATE: f64 = 15.0;
+/// Rates are averaged over about this long.
+const AVERAGED: Duration = Duration::from_millis(500);
+/// Of what the store served. A process that kept all of that would leave none to the others.
+const AFTER_CUT: f64 = 0.8;
+/// A queue drains only while less is sent than is served. The longer it is, the less is sent, down to this share.
+const LEAST_WHILE_QUEUEING: f64 = 0.4;
+/// A calm round adds a step, which evens out the processes' rates, and a share, which grows with each such round.
+const STEP: f64 = 1.0;
+const FIRST_GROWTH: f64 = 0.02;
+const ACCELERATION: f64 = 1.3;
+const MAX_GROWTH: f64 = 1.0;
+/// The share takes it to no more than so many times what is served.
+const MAX_AHEAD: f64 = 2.5;
+/// The limit may be lifted this long after the last cut.
+const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+
+/// A store may refuse some requests at any rate. Only those beyond this share count, and it takes several to cut.
+const USUAL_REFUSALS: f64 = 0.25;
+const MIN_EXCESS: f64 = 2.5;
+/// Once there is a limit, further refusals are more likely of our making.
+const REFUSALS_UNDER_LIMIT: f64 = 0.14;
+/// If they have kept the rate this low for this long, they may not be. More are then borne, until the next cut. A
+/// store with a limit soon brings that about, and one that refuses a share at any rate does not.
+const LOW_RATE: f64 = 100.0;
+const LENIENT_AFTER: Duration = Duration::from_secs(12);
+const LENIENT_REFUSALS: f64 = 0.45;
+/// The faster a process sends, the longer its runs of bad luck. So it takes this share of a second's requests more.
+const EXCESS_PER_RATE: f64 = 0.01;
+
+/// A round lasts this long from its first answer, and until it has had so many.
+const ROUND: Duration = Duration::from_millis(300);
+const ROUND_ANSWERS: u32 = 4;
+/// A queue stands if even the quickest answer of a round took twice the usual time, and this much more.
+const QUEUEING: Duration = Duration::from_millis(250);
+/// One may be forming if it took half as long again as usual, and this much more.
+const FORMING: Duration = Duration::from_millis(50);
+/// A round's delay over that of the one before. Below this the queue is draining, and above it still growing.
+const STEADY: RangeInclusive<f64> = 0.9..=1.2;
+/// After so many steady rounds, each with a cut, and none of draining, the store is merely slow.
+const MAX_FUTILE_ROUNDS: u32 = 3;
+
+/// Events a second.
+#[derive(Default)]
+struct Frequency {
+    per_second: f64,
+    at: Instant,
+}
+
+impl Frequency {
+    fn at(&self, now: Instant) -> f64 {
+        self.per_second * fading(self.at, now)
+    }
+
+    fn add(&mut self, events: f64, now: Instant) {
+        self.per_second = (self.at(now) + events / AVERAGED.as_secs_f64()).max(0.0);
+        self.at = self.at.max(now);
+    }
+}
+
+fn fading(then: Instant, now: Instant) -> f64 {
+    (-(now.max(then) - then).div_duration_f64(AVERAGED)).exp()
+}
+
+/// The answers to small requests since the rate last changed. While a queue stands, those sent earlier are left out.
+struct Round {
+    began: Instant,
+    first_answer: Option<Instant>,
+    answers: u32,
+    quickest: Duration,
+}
+
+impl Round {
+    fn new(began: Instant) -> Self {
+        Self { began, first_answer: None, answers: 0, quickest: Duration::MAX }
+    }
+}
+
+/// A queue that seems to stand in the store.
+#[derive(Clone, Copy)]
+struct Standing {
+    delay: Duration,
+    futile_rounds: u32,
+}
+
+pub(crate) struct Rate {
+    limit: Option<f64>,
+    last_cut: Instant,
+    growth: f64,
+    /// The requests that were sent and have not been refused.
+    accepted: Frequency,
+    answered: Frequency,
+    /// The refusals beyond the usual share, since there were last fewer.
+    excess: f64,
+    /// Since when every cut has left a low rate.
+    low_since: Option<Instant>,
+    is_lenient: bool,
+    round: Round,
+    /// What a small request takes when it does not queue.
+    usual_delay: Option<Duration>,
+    queue: Option<Standing>,
+}
+
+impl Rate {
+    pub fn new() -> Self {
+        Self {
+            limit: None,
+            last_cut: Instant::default(),
+            growth: FIRST_GROWTH,
+            accepted: Frequency::default(),
+            answered: Frequency::default(),
+            excess: 0.0,
+            low_since: None,
+            is_lenient: false,
+            round: Round::new(Instant::default()),
+            usual_delay: None,
+            queue: None,
+        }
+    }
+
+    /// In requests a second.
+    pub fn limit(&self) -> Option<f64> {
+        self.limit
+    }
+
+    pub fn is_queueing(&self) -> bool {
+        self.queue.is_some()
+    }
+
+    pub fn last_answer(&self) -> Instant {
+        self.answered.at
+    }
+
+    /// Call it only while nothing waits, or all of that would be sent at once.
+    pub fn lift_if_calm(&mut self, now: Instant) {
+        if self.queue.is_none() && now >= self.last_cut + REMEMBERED_FOR {
+            (self.limit, self.low_since) = (None, None);
+        }
+    }
+
+    pub fn note_sent(&mut self, now: Instant) {
+        self.accepted.add(1.0, now);
+    }
+
+    /// The store has told a request that was `sent` then to slow down.
+    pub fn note_refusal(&mut self, sent: Instant, now: Instant) {
+        self.accepted.add(-fading(sent, now), now);
+        self.note_outcome(true, sent);
+        let accepted = self.accepted.at(now);
+        if self.excess < MIN_EXCESS + EXCESS_PER_RATE * accepted {
+            return;
+        }
+        let rate = accepted.min(self.limit.unwrap_or(accepted)) * AFTER_CUT;
+        self.cut(rate, now);
+        self.low_since = (rate < LOW_RATE).then(|| self.low_since.unwrap_or(now));
+        self.is_lenient = self.low_since.take_if(|since| now >= *since + LENIENT_AFTER).is_some();
+    }
+
+    /// The store has answered. Only the time of a request that `is_small` says anything of a queue.
+    pub fn note_answer(&mut self, is_small: bool, sent: Instant, now: Instant) {
+        self.answered.add(1.0, now);
+        self.note_outcome(false, sent);
+        let round = &mut self.round;
+        if !is_small || self.queue.is_some() && sent < round.began {
+            return;
+        }
+        round.answers += 1;
+        round.quickest = round.quickest.min(now - sent);
+        if now >= *round.first_answer.get_or_insert(now) + ROUND && round.answers >= ROUND_ANSWERS {
+            let delay = std::mem::replace(round, Round::new(now)).quickest;
+            self.end_round(delay, now);
+        }
+    }
+
+    fn note_outcome(&mut self, is_refused: bool, sent: Instant) {
+        let refusals = f64::from(u8::from(is_refused));
+        // What was sent before a cut says nothing of the new rate.
+        if sent >= self.last_cut {
+            let usual = match self.limit {
+                _ if self.is_lenient => LENIENT_REFUSALS,
+                Some(_) => REFUSALS_UNDER_LIMIT,
+                None => USUAL_REFUSALS,
+            };
+            self.excess = (self.excess + refusals - usual).max(0.0);
+        }
+    }
+
+    fn end_round(&mut self, delay: Duration, now: Instant) {
+        let usual = self.usual_delay.map_or(delay, |usual| usual.min(delay));
+        self.usual_delay = Some(usual);
+        let before = self.queue.take();
+        if delay <= 2 * usual + QUEUEING {
+            // While its queue drained, the store served all that it can.
+            if before.is_some() {
+                return self.cut(self.answered.at(now) * AFTER_CUT, now);
+            }
+            // A queue that is forming shows late, and growth would have made it long by then.
+            if delay > usual * 3 / 2 + FORMING {
+                self.growth = FIRST_GROWTH;
+            }
+            return self.grow(now);
+        }
+        let change = before.map_or(f64::MAX, |before| delay.div_duration_f64(before.delay));
+        let is_draining = change < *STEADY.start();
+        let earlier = before.filter(|_| !is_draining).map_or(0, |before| before.futile_rounds);
+        let futile_rounds = earlier + u32::from(STEADY.contains(&change));
+        if futile_rounds == MAX_FUTILE_ROUNDS {
+            (self.usual_delay, self.limit) = (Some(delay), None);
+            return;
+        }
+        self.queue = Some(Standing { delay, futile_rounds });
+        let share = LEAST_WHILE_QUEUEING.max(1.0 / (1.0 + delay.as_secs_f64()));
+        let rate = if is_draining { f64::MAX } else { self.answered.at(now) * share };
+        self.cut(rate.min(self.limit.unwrap_or(rate)), now);
+    }
+
+    fn grow(&mut self, now: Instant) {
+        let most = MAX_AHEAD * self.answered.at(now);
+        let grown = |rate: f64| STEP + most.clamp(rate, rate + rate * self.growth);
+        self.limit = self.limit.map(grown);
+        self.growth = MAX_GROWTH.min(ACCELERATION * self.growth);
+    }
+
+    fn cut(&mut self, rate: f64, now: Instant) {
+        self.limit = Some(rate.max(MIN_RATE));
+        (self.last_cut, self.growth, self.excess) = (now, FIRST_GROWTH, 0.0);
+        self.round = Round::new(now);
+    }
+}
