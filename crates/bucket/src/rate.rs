@@ -32,7 +32,7 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
 /// A store may refuse some requests at any rate. Only those beyond this share count, and it takes several to cut.
 const USUAL_REFUSALS: f64 = 0.25;
-const MIN_EXCESS: f64 = 2.5;
+const MIN_EXCESS: f64 = 2.0;
 /// Once there is a limit, further refusals are more likely of our making.
 const REFUSALS_UNDER_LIMIT: f64 = 0.14;
 /// If they have kept the rate this low for this long, they may not be. More are then borne, until the next cut. A
@@ -41,7 +41,7 @@ const LOW_RATE: f64 = 100.0;
 const LENIENT_AFTER: Duration = Duration::from_secs(12);
 const LENIENT_REFUSALS: f64 = 0.45;
 /// The faster a process sends, the longer its runs of bad luck. So it takes this share of a second's requests more.
-const EXCESS_PER_RATE: f64 = 0.01;
+const EXCESS_PER_RATE: f64 = 0.03;
 
 /// A round lasts this long from its first answer, and until it has had so many.
 const ROUND: Duration = Duration::from_millis(300);
