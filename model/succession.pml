@@ -25,6 +25,9 @@
 #ifndef EPOCHS
 #define EPOCHS 3    /* Claims and handovers, in all. */
 #endif
+#ifndef MAX_RESUMED_REVISION
+#define MAX_RESUMED_REVISION 3   /* Bounds how often a claim is taken up again. */
+#endif
 #ifndef WRITES
 #define WRITES 2
 #endif
@@ -97,6 +100,7 @@ typedef Node {
   byte applied;     /* The position of the next entry to apply. */
   byte next;        /* The position of the next entry to send. */
   bool serving;
+  byte unserved;    /* The epoch of our last claim, unless we have served since. */
   bool paused;      /* No new writes are taken. */
   byte deposed = NOBODY;   /* Used only by bugs that claim before the fence. */
 
@@ -286,7 +290,12 @@ active [NODES] proctype server() {
 #define MAY_SERVE true
 #endif
 
-inline start_serving() { my.applied = START(my.draft.epoch); my.next = my.applied; my.serving = true }
+inline start_serving() {
+#ifndef BUG_RESUME_SERVED_EPOCH
+  my.unserved = 0;
+#endif
+  my.applied = START(my.draft.epoch); my.next = my.applied; my.serving = true
+}
 
 inline stop_serving() {
   my.serving = false; my.paused = false; my.state = 0; my.applied = 0; my.next = 0;
@@ -349,7 +358,13 @@ idle:
 #ifndef BUG_CLAIM_KEEPS_PREPARED
        forget_prepared(my);
 #endif
-       copy(my.draft, head); revise(my.draft); claimed_by(my.draft, me) }
+       copy(my.draft, head); revise(my.draft); claimed_by(my.draft, me); my.unserved = my.draft.epoch }
+  /* Or go on with the epoch of a claim that we gave up before serving. It may have been forgotten. */
+  :: d_step { head.owner == me && head.epoch == my.unserved && head.revision < MAX_RESUMED_REVISION ->
+#ifndef BUG_CLAIM_KEEPS_PREPARED
+       forget_prepared(my);
+#endif
+       copy(my.draft, head); revise(my.draft) }
   fi;
 
   /* Claim. */

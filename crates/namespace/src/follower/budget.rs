@@ -1,6 +1,6 @@
 //! Bounds what a node spends on probes, over all the namespaces that it follows.
 //!
-//! A probe makes about 70 reads, which take as much CPU as dozens of queries. When nodes are short of
+//! A probe makes about 40 reads, which take as much CPU as dozens of queries. When nodes are short of
 //! CPU, owners answer late. If that set off probes, they would answer later still, and the cluster would
 //! collapse. So a busy node does not probe, and an idle one spends only a part of its time on it.
 //! Nor does one probe a store that throttles, where it would take the requests that the owner or its successor needs.

@@ -172,7 +172,7 @@ impl Knowledge {
         &self,
         from: Position,
         expected: usize,
-        lookahead: u64,
+        lookahead: Option<Epoch>,
     ) -> Result<Onward<Peeked>, Error> {
         let (bucket, ends) = (&self.replica.context().bucket, self.recorded_ends());
         peek_onward(bucket, self.replica.name(), (from, &ends), expected, lookahead).await

@@ -1,13 +1,12 @@
-//! Looks far beyond the end of the log for entries that show it to go on, as a new owner does.
+//! Looks far beyond the end of the log for entries that show it to go on.
 //!
 //! A probe notices a lost entry by the floor, unless that has gone back too. Later entries are then the only
-//! evidence. Looking for them takes 55 reads, but each probe makes its own look: an earlier one would miss
+//! evidence. Looking for them takes 29 reads, and 26 more after a takeover. But each probe makes its own look: an earlier one would miss
 //! entries that were written and lost since.
 
 use freshet_model::Error;
 use freshet_storage::errors::unavailable;
-use freshet_storage::log::LOOKAHEAD_SLOTS;
-use freshet_storage::position::Position;
+use freshet_storage::position::{Epoch, Position};
 use tokio::sync::Mutex;
 
 use super::knowledge::Knowledge;
@@ -22,16 +21,17 @@ pub(super) struct Lookahead {
 
 impl Lookahead {
     /// How far the records beyond the first empty slot show the log to have been filled, if there are any.
-    /// It looks from `from`, after which there are about `expected` entries.
+    /// It looks from `from`, after which there are about `expected` entries, and up to the head's `last_epoch`.
     pub async fn look(
         &self,
         knowledge: &Knowledge,
         from: Position,
         expected: usize,
+        last_epoch: Epoch,
     ) -> Result<Option<Position>, Error> {
         metrics::counter!("freshet_follower_lookaheads_total").increment(1);
         let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
-        let mut log = knowledge.peek(from, expected, LOOKAHEAD_SLOTS).await?;
+        let mut log = knowledge.peek(from, expected, Some(last_epoch)).await?;
         if log.is_cut_short() {
             return Ok(Some(log.end));
         }

@@ -41,7 +41,7 @@ use crate::feed::Applied;
 use crate::replica::Committed;
 use crate::state::{Live, State, TailEntry};
 
-/// Each makes 70 to 90 reads, and the store's limit on requests must be left to the writes.
+/// Each makes about 40 reads, and the store's limit on requests must be left to the writes.
 /// Enough are in flight to keep that spacing when each takes two round trips.
 const PACE: Pace =
     Pace { spacing: Duration::from_millis(110), back_off: Duration::ZERO, max_in_flight: 8 };
@@ -139,9 +139,14 @@ impl Prober {
         let rest_of_epoch = known.end..known.end.epoch.next().start();
         let fed = self.knowledge.waiting.borrow().range(rest_of_epoch).count();
         let expected = known.newly_found.max(fed);
-        let look = self.lookahead.look(&self.knowledge, known.end, expected);
-        let ((mut log, head, stored_end), filled) =
-            futures::try_join!(self.read(known.end, expected), look)?;
+        let look = |epoch| self.lookahead.look(&self.knowledge, known.end, expected, epoch);
+        let heard = self.knowledge.heard.borrow().head.as_ref().map(|head| head.epoch);
+        let epoch = heard.unwrap_or(known.end.epoch);
+        let ((mut log, head, stored_end), mut filled) =
+            futures::try_join!(self.read(known.end, expected), look(epoch))?;
+        if head.epoch > epoch {
+            filled = filled.max(Box::pin(look(head.epoch)).await?);
+        }
         check_head(&head, from)?;
         // Its seals were lost, or came after we looked.
         let next_epoch = head.recorded_ends().is_end(log.end).then(|| log.end.epoch.next().start());
@@ -174,7 +179,7 @@ impl Prober {
     ) -> Result<(Onward<Peeked>, Arc<Head>, Position), Error> {
         let context = self.knowledge.replica.context();
         let (host, limit) = (&context.host, context.cluster.trusted_grace() / 2);
-        let log = self.knowledge.peek(from, expected, 0);
+        let log = self.knowledge.peek(from, expected, None);
         let began = host.now();
         let (log, head) = futures::try_join!(log, self.read_head())?;
         let stored_end = head.stored_end();
@@ -204,7 +209,7 @@ impl Prober {
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
         let filled = filled.max(log.take_evidence(&context.host, name).await?);
         if Some(log.end) < filled && !log.is_cut_short() {
-            let rest = self.knowledge.peek(log.end, log.entries.len(), 0).await?;
+            let rest = self.knowledge.peek(log.end, log.entries.len(), None).await?;
             if Some(rest.end) < filled {
                 return Err(unavailable("the log ends before a slot that was filled"));
             }

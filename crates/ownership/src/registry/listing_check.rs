@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
-use freshet_host::{Instant, Share, Task};
+use freshet_host::{Host, Instant, Share, Task};
 use freshet_model::{Error, Name};
 use freshet_namespace::{Context, Owner};
 use freshet_storage::errors::report_damage;
@@ -24,6 +24,8 @@ use freshet_storage::lineage::newer_objects::{check_none_is_newer, refuse_every_
 use freshet_storage::list::list_from;
 use freshet_storage::log::Room;
 use freshet_storage::position::Position;
+use futures::FutureExt;
+use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -43,13 +45,18 @@ const CONCURRENT_IN_BACKGROUND: usize = 64;
 type Listed = Vec<freshet_bucket::Listed>;
 
 /// The listing that runs beside a claim.
-pub(super) struct Listing {
-    listed: Task<Option<Listed>>,
+pub(crate) struct Listing {
+    listed: Shared<Task<Option<Arc<Listed>>>>,
     /// `None` if no request waits for it.
     wait_until: Option<Instant>,
 }
 
 impl Listing {
+    /// What was listed, if requests wait for that and it comes in time.
+    pub async fn awaited(&self, host: &Host) -> Option<Arc<Listed>> {
+        host.until(self.wait_until?, self.listed.clone()).await.ok()?
+    }
+
     /// Ends the tenure, now or later, if the listing rules out the head that it began from.
     pub async fn check(self, owner: &Owner) -> Result<(), Error> {
         // A damaged namespace answers nothing, and its deletion is a repair.
@@ -58,7 +65,7 @@ impl Listing {
         }
         let Self { mut listed, wait_until } = self;
         let (host, collector) = (&owner.replica().context().host, owner.collector().clone());
-        let judge = async move |listed: Option<Listed>| match listed {
+        let judge = async move |listed: Option<Arc<Listed>>| match listed {
             Some(listed) => Box::pin(collector.check_history(&listed)).await,
             None => Ok(()),
         };
@@ -128,13 +135,13 @@ impl Lister {
             loop {
                 let list = list_from(&lister.context.bucket, &name, from);
                 match lister.in_turn(wait_until.is_some(), list).await {
-                    Ok(listed) => return Some(listed),
+                    Ok(listed) => return Some(Arc::new(listed)),
                     Err(_) => lister.context.host.sleep(pauses.next()?).await,
                 }
             }
         };
         let listed = self.context.host.spawn(Share::current().scope(Box::pin(list)));
-        Listing { listed, wait_until }
+        Listing { listed: listed.shared(), wait_until }
     }
 
     /// Comes before a "not found" that rests on `found`, which is blank if it is there at all.

@@ -6,7 +6,7 @@
 
 pub(crate) mod incoming_copy;
 pub(crate) mod intent;
-mod listing_check;
+pub(crate) mod listing_check;
 pub(crate) mod owned;
 pub(crate) mod passed_on;
 pub(crate) mod places;
@@ -51,8 +51,9 @@ use crate::registry::places::{Places, Queue};
 use crate::registry::released_heads::ReleasedHeads;
 use crate::registry::successors::Successors;
 use crate::registry::sweep_order::SweepOrder;
-use crate::transfer::claim::{self, Facts};
+use crate::transfer::claim::{self, Aids, Facts};
 use crate::transfer::prepared::Prepared;
+use crate::transfer::unserved::UnservedClaims;
 
 /// Openings and endings that one call waits through before it goes back to its router.
 const MAX_WAITS: usize = 4;
@@ -98,6 +99,7 @@ pub(crate) struct Registry {
     pub passed_on: PassedOn,
     released_heads: ReleasedHeads,
     lister: Arc<Lister>,
+    unserved: UnservedClaims,
     pub sweep_order: Mutex<SweepOrder>,
     pub places: Places,
     /// Brings the controller's next releases forward.
@@ -122,6 +124,7 @@ impl Registry {
             prepared: Prepared::default(),
             successors: Successors::default(),
             passed_on: PassedOn::default(),
+            unserved: UnservedClaims::default(),
             sweep_order: Mutex::default(),
             nearly_full: Notify::new(),
             sweep_queue: Queue::default(),
@@ -463,7 +466,8 @@ impl Registry {
             replica.usage().note_request();
         }
         let receipts = intent.needs_receipts.then(|| EarlyReceipts::read(context, name, head));
-        let owner = claim::take(replica, held, found, claim, intent.purpose, preview).await?;
+        let aids = Aids { preview, listing: listing.as_ref(), unserved: &self.unserved };
+        let owner = claim::take(replica, held, found, claim, intent.purpose, aids).await?;
         let owner = owner.with_receipts(receipts.flatten());
         if let Some(listing) = listing {
             listing.check(&owner).await?;

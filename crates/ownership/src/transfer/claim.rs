@@ -31,9 +31,13 @@ use freshet_storage::lineage::current_head::note_used;
 use freshet_storage::lineage::newer_objects::check_epoch_is_new;
 use freshet_storage::log::{Replay, Room, short_of_memory};
 use freshet_storage::paths;
+use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::put_marker;
 use futures::future::OptionFuture;
 use tokio::sync::oneshot;
+
+use super::unserved::UnservedClaims;
+use crate::registry::listing_check::Listing;
 
 /// How long a claimant waits to see itself in the roster. No request waits for longer.
 const PROOF_LIMIT: Duration = Duration::from_secs(25);
@@ -124,8 +128,15 @@ impl Decision {
     }
 }
 
-/// Claims the head that was `found`, loads `replica`, and promotes it once it may be served. If the
-/// claim or a seal is still awaited, `preview` meanwhile gets a replica of the indexed part alone. If this
+/// What the registry lends to a claim.
+pub(crate) struct Aids<'a> {
+    /// Gets a replica of the indexed part alone, while the claim or a seal is still awaited.
+    pub preview: oneshot::Sender<Replica>,
+    pub listing: Option<&'a Listing>,
+    pub unserved: &'a UnservedClaims,
+}
+
+/// Claims the head that was `found`, loads `replica`, and promotes it once it may be served. If this
 /// node `held` a state as a follower, it goes on from there.
 pub(crate) async fn take(
     replica: Replica,
@@ -133,12 +144,16 @@ pub(crate) async fn take(
     found: Option<SavedHead>,
     Claim { me, quarantine_ends }: Claim,
     purpose: Purpose,
-    preview: oneshot::Sender<Replica>,
+    aids: Aids<'_>,
 ) -> Result<Owner, Error> {
     let (context, name) = (replica.context(), replica.name());
     let (found, expected) =
         found.map_or((Head::unwritten(), None), |saved| (saved.head, Some(saved.tag)));
-    let mut head = found.revised(context.host.random()).claimed_by(me);
+    let (mut head, unserved) = (found.revised(context.host.random()), aids.unserved);
+    if found.owner != Some(me) || !unserved.has(name, &found) {
+        head = head.claimed_by(me);
+        unserved.note(name, &head);
+    }
     head.name = Some(name.clone());
     head.origin.get_or_insert(head.token);
     if context.cluster.view().roster.is_on(FORMAT_6) {
@@ -163,7 +178,7 @@ pub(crate) async fn take(
             let proof = context.cluster.prove(me, context.host.now() + PROOF_LIMIT);
             let found = (&found, expected);
             let mut load =
-                pin!(Some(swap_and_load(context, name, found, (&head, held), purpose, preview)));
+                pin!(Some(swap_and_load(context, name, found, (&head, held), purpose, aids)));
             // The backlogs of several nodes may have fallen to this one. Giving up is like a failure
             // of the bucket: the head may name us, and the next request tries again.
             let load = poll_fn(|task| match load.as_mut().as_pin_mut() {
@@ -188,6 +203,7 @@ pub(crate) async fn take(
     }
     let how = if found.owner.is_some() { "takeover" } else { "free" };
     metrics::counter!("freshet_claims_total", "kind" => how).increment(1);
+    unserved.forget(name);
     let owner = Owner::start(replica.with_state(state), SavedHead { head, tag }, floor, None);
     drop(memory);
     if was_follower {
@@ -226,7 +242,7 @@ async fn set_aside(
     time: Duration,
 ) -> Result<(Tag, State), Error> {
     let claim = swap(context, name, expected, head);
-    let (tag, ()) = futures::try_join!(claim, leave_traces(context, name, found))?;
+    let (tag, ()) = futures::try_join!(claim, leave_traces(context, name, found, head))?;
     let has_entries = Replay::seal_unread(&context.host, &context.bucket, name, head).await?;
     if head.contents.is_none() && !has_entries {
         return Ok((
@@ -260,11 +276,12 @@ async fn swap(
 
 /// Saves what leads others to the namespace: its name, unless its floor shows that this was done, and a
 /// marker, since an owner that did not release it may have PUTs under way.
-async fn leave_traces(context: &Context, name: &Name, found: &Head) -> Result<(), Error> {
+async fn leave_traces(context: &Context, name: &Name, found: &Head, head: &Head) -> Result<(), Error> {
     let Context { host, bucket, .. } = context;
+    let before = Epoch(head.epoch.0 - 1);
     let used = OptionFuture::from(found.stored.is_none().then(|| note_used(bucket, name)));
     let marker =
-        OptionFuture::from(found.owner.map(|_| put_marker(host, bucket, name, found.epoch)));
+        OptionFuture::from(found.owner.map(|_| put_marker(host, bucket, name, before)));
     let (used, marker) = futures::join!(used, marker);
     used.transpose().and(marker.transpose()).map(drop)
 }
@@ -292,7 +309,7 @@ async fn swap_and_load(
     (found, expected): (&Head, Option<Tag>),
     (head, held): (&Head, Option<State>),
     purpose: Purpose,
-    preview: oneshot::Sender<Replica>,
+    Aids { preview, listing, .. }: Aids<'_>,
 ) -> Result<(Tag, State), Error> {
     let Context { host, bucket, .. } = &**context;
     let claim = swap(context, name, expected, head);
@@ -304,8 +321,14 @@ async fn swap_and_load(
     let log = async {
         let from = held.as_ref().map_or(head.position, State::end);
         let replay = Replay::read_within(host, bucket, name, (from, head), room.clone());
-        let (tag, replay) = futures::try_join!(claim, replay)?;
+        let (tag, mut replay) = futures::try_join!(claim, replay)?;
         is_claimed.store(true, Ordering::Relaxed);
+        // The floor, by which the replay went, may have been put back while the cluster was stopped.
+        if let Some(listing) = listing.filter(|_| replay.lacks_seal())
+            && let Some(listed) = listing.awaited(host).await
+        {
+            Box::pin(replay.look_as_far_as(host, bucket, name, &listed)).await?;
+        }
         Ok::<_, Error>((tag, replay.seal_all(host, bucket, name).await?))
     };
     let segments = async {
@@ -324,7 +347,7 @@ async fn swap_and_load(
         }
         Ok(indexed)
     };
-    let marker = leave_traces(context, name, found);
+    let marker = leave_traces(context, name, found, head);
     let ((tag, log), indexed, ()) = futures::try_join!(log, segments, marker)?;
     let state = match held {
         Some(held) => match held.resume(context, name, head, (log, room)).await {

@@ -3,3 +3,4 @@
 pub(crate) mod claim;
 pub(crate) mod prepared;
 pub(crate) mod release;
+pub(crate) mod unserved;

@@ -11,11 +11,11 @@ use freshet_model::{Error, Name};
 use futures::TryFutureExt;
 use futures::future::{Either, ok, try_join_all};
 
-use super::{Entry, Record, SEAL_BYTES, read_record};
+use super::{Entry, LOOKAHEAD_SLOTS, Record, SEAL_BYTES, read_record};
 use crate::errors::{unavailable, unreachable, unreadable};
 use crate::head::mirroring::RecordedEnds;
 use crate::paths::Side;
-use crate::position::Position;
+use crate::position::{Epoch, Position};
 
 /// Slots read at once. Each window that is full is followed by a larger one.
 const MIN_WINDOW: usize = 2;
@@ -111,18 +111,18 @@ pub async fn read_onward(
             None => Found::Nothing,
         })
     };
-    walk((from, ends), (Some(until), usize::MAX), (expected, 0), read).await
+    walk((from, ends), (Some(until), usize::MAX), (expected, None), read).await
 }
 
 /// Likewise finds the entries up to the first empty slot, but downloads only the start of each.
-/// It reads at least `lookahead` slots beyond that one, and as many of the next epoch. Such a look is only for
-/// evidence of several losses, so it passes over the mirrors.
+/// With a `lookahead` it also reads far beyond that one, and as far into the next epoch, unless that is later than the
+/// one given. Such a look is only for evidence of several losses, so it passes over the mirrors.
 pub async fn peek_onward(
     bucket: &Bucket,
     name: &Name,
     (from, ends): (Position, &RecordedEnds),
     expected: usize,
-    lookahead: u64,
+    lookahead: Option<Epoch>,
 ) -> Result<Onward<Peeked>, Error> {
     let peek_key = |position, side: Side| async move {
         let key = side.key(name, position);
@@ -140,7 +140,7 @@ pub async fn peek_onward(
     };
     let peek = |position| async move {
         let [first, mirror] = Side::BOTH.map(|side| peek_key(position, side));
-        if lookahead == 0 {
+        if lookahead.is_none() {
             return either(futures::join!(first, mirror));
         }
         match first.await {
@@ -166,7 +166,7 @@ fn either<T>(keys: (Result<Found<T>, Error>, Result<Found<T>, Error>)) -> Result
 async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(
     (from, ends): (Position, &RecordedEnds),
     (until, max_entries): (Option<Position>, usize),
-    (expected, lookahead): (usize, u64),
+    (expected, lookahead): (usize, Option<Epoch>),
     read: impl Fn(Position) -> Read,
 ) -> Result<Onward<T>, Error> {
     let read = |slot| match ends.is_end(slot) {
@@ -179,8 +179,10 @@ async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(
         // The next epoch's first slot is read too, so that meeting a seal costs no round trip.
         let (window_end, next_epoch) =
             (log.end.advance(window as u64), log.end.epoch.next().start());
-        let slots = (0..window as u64 + lookahead).map(|index| log.end.advance(index));
-        let slots = slots.chain((0..=lookahead).map(|index| next_epoch.advance(index)));
+        let beyond = |is_wanted| if is_wanted { LOOKAHEAD_SLOTS } else { 0 };
+        let (here, next) = (beyond(lookahead.is_some()), beyond(lookahead > Some(log.end.epoch)));
+        let slots = (0..window as u64 + here).map(|index| log.end.advance(index));
+        let slots = slots.chain((0..=next).map(|index| next_epoch.advance(index)));
         let slots = slots.filter(|slot| Some(*slot) != until);
         let reads = slots.map(|slot| read(slot).map_ok(move |found| (slot, found)));
         let mut window_read = try_join_all(reads).await?.into_iter();

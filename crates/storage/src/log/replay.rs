@@ -5,7 +5,10 @@
 //!
 //! An empty slot is normally the end of its epoch. But if a later entry, a seal or the head shows that
 //! it was filled, the bucket has lost something. That is reported as damage, and the slot is left
-//! unsealed so that the object can be put back. So a replay reads some way beyond an empty slot.
+//! unsealed so that the object can be put back.
+//!
+//! The floor says how far the log goes, but for the entries in flight. So a replay reads up to there, and a few slots
+//! more. It looks far beyond the end only if the floor is missing, or if those slots or a listing show something there.
 //!
 //! Where slots have two keys, that takes the loss of both. An entry that has only one is given a second,
 //! since the new owner is about to show it.
@@ -13,7 +16,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_bucket::Bucket;
+use freshet_bucket::{Bucket, Listed};
 use freshet_host::Host;
 use freshet_model::{Encryption, Error, Name};
 use futures::future::join_all;
@@ -27,9 +30,14 @@ use crate::head::old_entries::OldEntries;
 use crate::paths::Side;
 use crate::position::{Epoch, Position};
 
-/// Slots read at once. Most logs are empty, so the first window is small; a full backlog then
-/// takes a handful of round trips.
-const WINDOWS: [u64; 4] = [4, 64, 256, 1024];
+/// Slots read at once beyond those that are known to be filled, round by round.
+const WINDOWS: [u64; 5] = [1, 16, 64, 256, MAX_WINDOW];
+const MAX_WINDOW: u64 = 1024;
+const MAX_EXPECTED_IN_FLIGHT: u64 = 8;
+
+/// The look beyond an empty slot that the floor agrees with. If the floor has gone back, these still show any loss
+/// of as many entries in a row. A longer run is left to listings.
+const GLANCE_SLOTS: u64 = 2;
 
 /// More than an owner has entries in flight, so an entry this far beyond a slot says that it was filled.
 pub const LOOKAHEAD_SLOTS: u64 = 26;
@@ -70,6 +78,8 @@ struct EpochLog {
     room: Option<Arc<Room>>,
     /// Only the last epoch is likely to lack a seal, and so to need a look beyond its end.
     is_last: bool,
+    /// How many slots are read beyond an empty one, before that is taken for the end.
+    lookahead: u64,
     claims: Claims,
     old_entries: OldEntries,
     /// That of the copies that repair its entries.
@@ -155,6 +165,7 @@ impl Replay {
                 lone_entries: Vec::new(),
                 room: room.cloned(),
                 is_last,
+                lookahead: if head.stored.is_some() { GLANCE_SLOTS } else { LOOKAHEAD_SLOTS },
                 claims: head.claims.clone(),
                 old_entries: head.old_entries.clone(),
                 encryption: head.encryption(),
@@ -162,6 +173,30 @@ impl Replay {
             log.read_on(host, bucket, name).await.map(|()| log)
         };
         stream::iter(starts).map(read).buffered(CONCURRENT_EPOCHS).try_collect().await.map(Self)
+    }
+
+    /// Whether some epoch's end is still to be sealed.
+    pub fn lacks_seal(&self) -> bool {
+        self.0.iter().any(|log| !log.sealed)
+    }
+
+    /// Reads on, wherever the `listed` objects of the namespace go further than it has looked.
+    pub async fn look_as_far_as(
+        &mut self,
+        host: &Host,
+        bucket: &Bucket,
+        name: &Name,
+        listed: &[Listed],
+    ) -> Result<(), Error> {
+        for log in self.0.iter_mut().filter(|log| !log.sealed) {
+            let slots = listed.iter().filter_map(|it| Some(Side::parse(name, &it.key)?.1));
+            let last = slots.filter(|slot| slot.epoch == log.next.epoch).max();
+            if let Some(last) = last.filter(|last| *last > log.next.advance(log.lookahead)) {
+                log.lookahead = MAX_WINDOW.min(last.slot.0 - log.next.slot.0);
+                log.read_on(host, bucket, name).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Seals each epoch at its first empty slot, and gives the whole log in order.
@@ -237,9 +272,7 @@ impl EpochLog {
             Box::pin(read_seals(bucket, name, position, is_mirrored)).await
         };
         for round in 0.. {
-            let beyond = if self.is_last { LOOKAHEAD_SLOTS } else { 0 };
-            let window = 0..WINDOWS[round.min(WINDOWS.len() - 1)] + beyond;
-            let slots = Vec::from_iter(window.map(|index| self.next.advance(index)));
+            let slots = Vec::from_iter((0..self.window(round)).map(|it| self.next.advance(it)));
             let records = read_slots(host, &slots, read, !self.entries.is_empty()).await?;
             self.take_evidence(&records);
             let window_end = self.next.advance(slots.len() as u64);
@@ -275,7 +308,7 @@ impl EpochLog {
                     }
                     // The next window starts here, and shows what lies beyond. Whoever put a seal has looked.
                     Ok(Reading { record: None, .. })
-                        if self.next.advance(LOOKAHEAD_SLOTS) >= window_end =>
+                        if self.next.advance(self.lookahead) >= window_end =>
                     {
                         break;
                     }
@@ -294,7 +327,21 @@ impl EpochLog {
         Ok(())
     }
 
+    /// How many slots to read in this `round`.
+    fn window(&self, round: usize) -> u64 {
+        let is_ahead = self.applied.epoch == self.next.epoch && self.applied > self.next;
+        let known = if is_ahead { self.applied.slot.0 - self.next.slot.0 } else { 0 };
+        // A log that was being written has a few more entries than its floor says.
+        let unknown = WINDOWS[round.min(WINDOWS.len() - 1)] + known.min(MAX_EXPECTED_IN_FLIGHT);
+        MAX_WINDOW.min(known + unknown) + if self.is_last || round > 0 { self.lookahead } else { 0 }
+    }
+
     fn take_evidence(&mut self, records: &[Result<Reading, Error>]) {
+        let is_empty = |it: &&Result<Reading, _>| it.as_ref().is_ok_and(|it| it.record.is_none());
+        // An entry beyond a gap may have overtaken the one before. Only later ones can tell.
+        if records.iter().skip_while(|it| !is_empty(it)).any(|it| !is_empty(&it)) {
+            self.lookahead = self.lookahead.max(LOOKAHEAD_SLOTS);
+        }
         for record in records.iter().flatten().flat_map(|it| &it.record) {
             self.confirmed = self.confirmed.max(record.confirms());
             if let Record::Entry(_) = record {

@@ -10,6 +10,7 @@ mod backup_stores;
 mod backups;
 mod bodies;
 mod caches;
+mod cheap_openings;
 mod clocks;
 mod cold_opens;
 mod commits;

@@ -41,6 +41,59 @@ fn any_run_of_lost_entries_is_damage_and_can_be_put_back() {
     }
 }
 
+/// Rows are appended, and the bucket then loses the `lost` entries and gets an earlier floor back.
+async fn lose_under_an_old_floor(rig: &Rig, lost: std::ops::Range<u64>) {
+    rig.kill_indexer();
+    rig.append(NAME, 0..2).await;
+    sleep(FLOOR_LAG).await;
+    let floor = rig.world.storage.read(FLOOR);
+    rig.append(NAME, 2..lost.end + 1).await;
+    sleep(FLOOR_LAG).await;
+    lost.for_each(|lost| drop(rig.replace(&slot(NAME, 1, lost), None)));
+    rig.replace(FLOOR, floor);
+}
+
+#[test]
+fn after_a_stop_any_run_of_lost_entries_is_damage_though_the_floor_has_gone_back() {
+    plant_named_bug();
+    for lost in [2..3, 2..5, 3..20, 2..60] {
+        tell_afresh(async |rig| {
+            lose_under_an_old_floor(rig, lost.clone()).await;
+            rig.kill_all();
+            rig.restart_node().await;
+            assert_eq!(rig.rows(NAME).await, Err(500), "{lost:?}");
+            assert_eq!(rig.world.storage.read(&slot(NAME, 1, lost.start)), None, "it was sealed");
+        });
+    }
+}
+
+#[test]
+fn a_running_cluster_notices_two_lost_entries_though_the_floor_has_gone_back() {
+    plant_named_bug();
+    for lost in [1, 2] {
+        let told = world::run(0, async |world| {
+            let mut plan = Plan::default();
+            plan.indexers = 0;
+            let client = Client::new(Fleet::launch(&world, plan));
+            client.fleet.settle().await;
+            let (owner, other) = create(&client).await;
+            sleep(FLOOR_LAG).await;
+            let floor = world.storage.read(FLOOR);
+            for id in 0..=lost {
+                succeed(&client, owner, remove(id)).await;
+            }
+            sleep(FLOOR_LAG).await;
+            client.fleet.kill(owner);
+            (1..=lost).for_each(|lost| world.storage.overwrite(&slot(NAME, 1, lost), None));
+            world.storage.overwrite(FLOOR, floor);
+            let path = format!("/v2/namespaces/{NAME}/query");
+            let query = json!({"rank_by": ["id", "asc"], "top_k": 1});
+            assert_eq!(client.status_of(other, "POST", path, query).await, 500);
+        });
+        told.unwrap();
+    }
+}
+
 #[test]
 fn entries_beyond_a_gap_that_was_sealed_by_mistake_are_kept_and_reported() {
     tell_afresh(async |rig| {
