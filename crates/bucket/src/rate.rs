@@ -48,8 +48,9 @@ const ROUND: Duration = Duration::from_millis(300);
 const ROUND_ANSWERS: u32 = 4;
 /// A queue stands if even the quickest answer of a round took twice the usual time, and this much more.
 const QUEUEING: Duration = Duration::from_millis(250);
-/// One may be forming if it took half as long again as usual, and this much more.
-const FORMING: Duration = Duration::from_millis(50);
+/// A queue that does not come again may have been a burst's, so the rate then grows quickly.
+const QUEUES_RECUR_WITHIN: Duration = Duration::from_secs(15);
+const GROWTH_AFTER_ONE_QUEUE: f64 = 0.4;
 /// A round's delay over that of the one before. Below this the queue is draining, and above it still growing.
 const STEADY: RangeInclusive<f64> = 0.9..=1.2;
 /// After so many steady rounds, each with a cut, and none of draining, the store is merely slow.
@@ -113,7 +114,9 @@ pub(crate) struct Rate {
     round: Round,
     /// What a small request takes when it does not queue.
     usual_delay: Option<Duration>,
+    was_late: bool,
     queue: Option<Standing>,
+    drained_at: Option<Instant>,
 }
 
 impl Rate {
@@ -129,7 +132,9 @@ impl Rate {
             is_lenient: false,
             round: Round::new(Instant::default()),
             usual_delay: None,
+            was_late: false,
             queue: None,
+            drained_at: None,
         }
     }
 
@@ -204,16 +209,14 @@ impl Rate {
         let usual = self.usual_delay.map_or(delay, |usual| usual.min(delay));
         self.usual_delay = Some(usual);
         let before = self.queue.take();
-        if delay <= 2 * usual + QUEUEING {
-            // While its queue drained, the store served all that it can.
-            if before.is_some() {
-                return self.cut(self.answered.at(now) * AFTER_CUT, now);
-            }
-            // A queue that is forming shows late, and growth would have made it long by then.
-            if delay > usual * 3 / 2 + FORMING {
-                self.growth = FIRST_GROWTH;
-            }
-            return self.grow(now);
+        let is_late = delay > 2 * usual + QUEUEING;
+        let was_late = std::mem::replace(&mut self.was_late, is_late);
+        match (is_late, before) {
+            (false, None) => return self.grow(now),
+            (false, Some(_)) => return self.resume(now),
+            // A stall of our own, or one burst, makes a single round late.
+            (true, _) if !was_late && self.limit.is_none() => return,
+            (true, _) => {}
         }
         let change = before.map_or(f64::MAX, |before| delay.div_duration_f64(before.delay));
         let is_draining = change < *STEADY.start();
@@ -229,6 +232,14 @@ impl Rate {
         self.cut(rate.min(self.limit.unwrap_or(rate)), now);
     }
 
+    /// The queue has drained. Meanwhile the store served all that it can, unless the queue was short.
+    fn resume(&mut self, now: Instant) {
+        self.cut(self.answered.at(now) * AFTER_CUT, now);
+        if self.drained_at.replace(now).is_none_or(|last| now >= last + QUEUES_RECUR_WITHIN) {
+            self.growth = GROWTH_AFTER_ONE_QUEUE;
+        }
+    }
+
     fn grow(&mut self, now: Instant) {
         let most = MAX_AHEAD * self.answered.at(now);
         let grown = |rate: f64| STEP + most.clamp(rate, rate + rate * self.growth);
@@ -237,7 +248,10 @@ impl Rate {
     }
 
     fn cut(&mut self, rate: f64, now: Instant) {
-        self.limit = Some(rate.max(MIN_RATE));
+        let (rate, is_queueing) = (rate.max(MIN_RATE), self.is_queueing());
+        if self.limit.replace(rate).is_none() {
+            tracing::warn!(per_second = rate.round(), is_queueing, "the bucket throttles requests");
+        }
         (self.last_cut, self.growth, self.excess) = (now, FIRST_GROWTH, 0.0);
         self.round = Round::new(now);
     }

@@ -1,6 +1,6 @@
 //! The cluster depends on nothing that only our emulator does.
 
-use freshet_emulator::{Faults, Profile, Quirk};
+use freshet_emulator::{Faults, Profile, Quirk, RateLimit};
 use freshet_local::{Azurite, ExternalBucket, Seaweed};
 
 use crate::fixture::{Cluster, Folder, settled, until, until_true};
@@ -260,5 +260,46 @@ async fn azure_keeps_versions_once_it_says_that_a_deletion_was_not_permanent() {
         proxy.forge("comp=batch", Forgery { status: 202, headers, body: body.leak() });
         store.delete(&["key".into()]).await.unwrap();
         assert_eq!(store.keeps_versions().await.unwrap(), !is_permanent);
+    }
+}
+
+#[tokio::test]
+async fn each_stores_way_of_asking_for_fewer_requests_is_told_from_a_failure() {
+    let server = Server::start().await;
+    let direct = server.at("s3://freshet/busy");
+    for (status, body, is_throttling) in [
+        (503, "<Error><Code>SlowDown</Code></Error>", true),
+        (503, "<Error><Code>ServerBusy</Code></Error>", true),
+        (503, "<Error><Code>ErrTooManyRequest</Code></Error>", true),
+        (429, r#"{"error": {"code": 429}}"#, true),
+        (503, "<Error><Code>ServiceUnavailable</Code></Error>", false),
+        (503, "<html>no healthy upstream</html>", false),
+    ] {
+        let proxy = Proxy::start(&direct.endpoint).await;
+        proxy.forge("", Forgery { status, headers: "", body });
+        let store = store(&ExternalBucket { endpoint: proxy.url.clone(), ..direct.clone() });
+        let errors = [
+            store.get("key", None).await.unwrap_err(),
+            store.put("key", "body".into(), freshet_bucket::Precondition::Absent).await.unwrap_err(),
+            store.list("", None, 1).await.unwrap_err(),
+            store.delete(&["key".into()]).await.unwrap_err(),
+        ];
+        for error in errors {
+            let is_told = matches!(error, freshet_bucket::StoreError::Throttled(_));
+            assert_eq!(is_told, is_throttling, "{error}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_starts_and_serves_on_a_store_that_serves_few_requests() {
+    for queues in [false, true] {
+        let server = Server::start().await;
+        let rate_limit = Some(RateLimit { per_second: 60.try_into().unwrap(), queues });
+        server.set_faults(Faults { rate_limit, ..Faults::default() });
+        let cluster = Cluster::start_on(Some(server.at("s3://freshet/few")), 1, &[]).await;
+        let (client, mut table) = (cluster.client(0), Table::new("cases", 4));
+        table.upsert(&client, 0..10, 1).await;
+        table.check(&client).await;
     }
 }

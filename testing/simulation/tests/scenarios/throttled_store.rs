@@ -66,8 +66,8 @@ fn check_recovery(queues: bool, may_evict: usize, fault: impl AsyncFn(&Client, u
         assert!(took < RECOVERY, "service was not whole until {took:?} after the fault");
         assert!(asked * 10 <= (asked - refused) * 12, "{refused} of {asked} requests were refused");
         let after = storage.roster().unwrap().members;
-        let is_gone = |old: &&_| after.iter().all(|it| it.incarnation != *old);
-        let evicted = before.iter().map(|it| &it.incarnation).filter(|it| is_gone(it)).count();
+        let is_gone = |old| after.iter().all(|it| it.incarnation != old);
+        let evicted = before.iter().filter(|it| is_gone(it.incarnation)).count();
         assert_eq!((evicted, after.len()), (may_evict, before.len()));
     });
     told.unwrap();
@@ -145,4 +145,19 @@ fn a_follower_probes_no_bucket_that_throttles() {
             assert!(probes().await);
         },
     );
+}
+
+#[test]
+fn a_process_waits_to_join_for_as_long_as_it_is_told_to_slow_down() {
+    let told = world::run(0, async |world| {
+        let fleet = Fleet::launch(&world, Plan::default());
+        fleet.settle().await;
+        fleet.kill(0);
+        world.storage.limit_rate(1, false);
+        fleet.start(0);
+        sleep(ms(200_000)).await;
+        world.storage.limit_rate(0, false);
+        assert!(fleet.settle().await < RECOVERY);
+    });
+    told.unwrap();
 }
