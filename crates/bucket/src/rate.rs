@@ -19,7 +19,7 @@ const AVERAGED: Duration = Duration::from_millis(500);
 /// Of what the store served. A process that kept all of that would leave none to the others.
 const AFTER_CUT: f64 = 0.8;
 /// A queue drains only while less is sent than is served. The longer it is, the less is sent, down to this share.
-const LEAST_WHILE_QUEUEING: f64 = 0.4;
+const LEAST_WHILE_QUEUEING: f64 = 0.55;
 /// A calm round adds a step, which evens out the processes' rates, and a share, which grows with each such round.
 const STEP: f64 = 1.0;
 const FIRST_GROWTH: f64 = 0.02;
@@ -39,6 +39,7 @@ const REFUSALS_UNDER_LIMIT: f64 = 0.14;
 /// store with a limit soon brings that about, and one that refuses a share at any rate does not.
 const LOW_RATE: f64 = 100.0;
 const LENIENT_AFTER: Duration = Duration::from_secs(12);
+const MAX_LENIENT_SPELLS: u32 = 3;
 const LENIENT_REFUSALS: f64 = 0.45;
 /// The faster a process sends, the longer its runs of bad luck. So it takes this share of a second's requests more.
 const EXCESS_PER_RATE: f64 = 0.03;
@@ -46,8 +47,11 @@ const EXCESS_PER_RATE: f64 = 0.03;
 /// A round lasts this long from its first answer, and until it has had so many.
 const ROUND: Duration = Duration::from_millis(300);
 const ROUND_ANSWERS: u32 = 4;
-/// A queue stands if even the quickest answer of a round took twice the usual time, and this much more.
+/// A round is late if even its quickest answer took twice the usual time, and this much more.
 const QUEUEING: Duration = Duration::from_millis(250);
+/// A queue stands after so many of those in a row. A stall at either end, or one burst, makes only a few.
+const LATE_ROUNDS: u32 = 5;
+const LATE_ROUNDS_UNDER_LIMIT: u32 = 2;
 /// A queue that does not come again may have been a burst's, so the rate then grows quickly.
 const QUEUES_RECUR_WITHIN: Duration = Duration::from_secs(15);
 const GROWTH_AFTER_ONE_QUEUE: f64 = 0.4;
@@ -111,10 +115,12 @@ pub(crate) struct Rate {
     /// Since when every cut has left a low rate.
     low_since: Option<Instant>,
     is_lenient: bool,
+    /// Under this limit. Each that ends in a cut makes the wait for the next three times as long.
+    lenient_spells: u32,
     round: Round,
     /// What a small request takes when it does not queue.
     usual_delay: Option<Duration>,
-    was_late: bool,
+    late_rounds: u32,
     queue: Option<Standing>,
     drained_at: Option<Instant>,
 }
@@ -130,9 +136,10 @@ impl Rate {
             excess: 0.0,
             low_since: None,
             is_lenient: false,
+            lenient_spells: 0,
             round: Round::new(Instant::default()),
             usual_delay: None,
-            was_late: false,
+            late_rounds: 0,
             queue: None,
             drained_at: None,
         }
@@ -154,7 +161,7 @@ impl Rate {
     /// Call it only while nothing waits, or all of that would be sent at once.
     pub fn lift_if_calm(&mut self, now: Instant) {
         if self.queue.is_none() && now >= self.last_cut + REMEMBERED_FOR {
-            (self.limit, self.low_since) = (None, None);
+            (self.limit, self.low_since, self.lenient_spells) = (None, None, 0);
         }
     }
 
@@ -173,7 +180,9 @@ impl Rate {
         let rate = accepted.min(self.limit.unwrap_or(accepted)) * AFTER_CUT;
         self.cut(rate, now);
         self.low_since = (rate < LOW_RATE).then(|| self.low_since.unwrap_or(now));
-        self.is_lenient = self.low_since.take_if(|since| now >= *since + LENIENT_AFTER).is_some();
+        let wait = LENIENT_AFTER * 3_u32.pow(self.lenient_spells.min(MAX_LENIENT_SPELLS));
+        self.is_lenient = self.low_since.take_if(|since| now >= *since + wait).is_some();
+        self.lenient_spells += u32::from(self.is_lenient);
     }
 
     /// The store has answered. Only the time of a request that `is_small` says anything of a queue.
@@ -210,12 +219,12 @@ impl Rate {
         self.usual_delay = Some(usual);
         let before = self.queue.take();
         let is_late = delay > 2 * usual + QUEUEING;
-        let was_late = std::mem::replace(&mut self.was_late, is_late);
+        self.late_rounds = if is_late { self.late_rounds.saturating_add(1) } else { 0 };
+        let needed = if self.limit.is_some() { LATE_ROUNDS_UNDER_LIMIT } else { LATE_ROUNDS };
         match (is_late, before) {
             (false, None) => return self.grow(now),
             (false, Some(_)) => return self.resume(now),
-            // A stall of our own, or one burst, makes a single round late.
-            (true, _) if !was_late && self.limit.is_none() => return,
+            (true, None) if self.late_rounds < needed => return,
             (true, _) => {}
         }
         let change = before.map_or(f64::MAX, |before| delay.div_duration_f64(before.delay));

@@ -68,7 +68,9 @@ async fn calm_start(processes: usize) -> (Arc<Scripted>, Vec<Bucket>) {
 
 #[tokio::test(start_paused = true)]
 async fn processes_ask_for_little_more_than_is_served_and_share_it() {
-    for (processes, per_second) in [(1, 100), (4, 180), (4, 700), (6, 180), (16, 3_000)] {
+    // The last leaves each process only twice its least rate.
+    let cases = [(1, 100, 1.12), (4, 700, 1.12), (16, 3_000, 1.12), (4, 180, 1.2), (6, 180, 1.3)];
+    for (processes, per_second, most_excess) in cases {
         let (store, buckets) = calm_start(processes).await;
         let (served, began) = (limit(&store, per_second, false), store.host.now());
         let reads = join_all(buckets.iter().map(|it| read_for(&store, it, 100, ms(60_000)))).await;
@@ -76,14 +78,14 @@ async fn processes_ask_for_little_more_than_is_served_and_share_it() {
         let (asked, served) = (take(&store.gets) as f64, take(&served) as f64);
         let (excess, used) = (asked / served, served / possible);
         println!("limit {per_second}: asked {excess:.2} of served, used {used:.2}, {reads:?}");
-        if false { assert!(excess < 1.15 && used > 0.8);
-        assert!(reads.iter().max().unwrap() < &(3 * reads.iter().min().unwrap())); }
+        assert!(excess < most_excess && used > 0.9);
+        assert!(reads.iter().all(|it| *it > u64::from(per_second) / processes as u64 / 8));
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_queue_in_the_store_is_drained_and_kept_short() {
-    for per_second in [180, 700] {
+    for (per_second, most) in [(700, ms(500)), (180, ms(1_200))] {
         let (store, buckets) = calm_start(4).await;
         let served = limit(&store, per_second, true);
         let load = join_all(buckets.iter().map(|it| read_for(&store, it, 200, ms(90_000))));
@@ -95,7 +97,8 @@ async fn a_queue_in_the_store_is_drained_and_kept_short() {
         delays.sort();
         let used = take(&served) as f64 / 90.0 / f64::from(per_second);
         println!("limit {per_second}: used {used:.2}, delays {:?} to {:?}", delays[30], delays[59]);
-        assert!(true || used > 0.8 && delays[30] < ms(600) && delays[59] < ms(1_500));
+        // With no limit, the 800 callers would keep it at 1.1 s and 4.4 s.
+        assert!(used > 0.9 && delays[30] < most);
     }
 }
 
@@ -111,8 +114,20 @@ async fn a_store_that_is_merely_slow_is_soon_asked_as_freely_as_before() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stall_or_one_burst_sets_no_limit() {
+    let (store, buckets) = calm_start(1).await;
+    let resumes_at = store.host.now() + ms(3_000);
+    store.weather(move |host| Fate::Takes(resumes_at.max(host.now()) - host.now() + usual_time(host)));
+    read_for(&store, &buckets[0], 30, ms(4_000)).await;
+    assert!(!buckets[0].is_throttled());
+    limit(&store, 500, true);
+    join_all((0..700).map(|_| buckets[0].get("key"))).await;
+    assert!(!buckets[0].is_throttled());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_refuses_a_share_at_any_rate_is_still_used() {
-    for (percent, least) in [(5, 1_900), (10, 1_800), (15, 10), (20, 10), (30, 10)] {
+    for (percent, least) in [(5, 1_900), (10, 1_800), (15, 1_000), (20, 1_000), (30, 500)] {
         let (store, buckets) = calm_start(1).await;
         store.weather(move |host| match host.random() % 100 < percent {
             true => Fate::Throttled,
@@ -170,5 +185,5 @@ async fn a_folder_that_is_throttled_holds_up_no_other() {
     let others = read_for(&store, &buckets[0], 30, ms(20_000));
     let (_, reads) = tokio::join!(join_all((0..100).map(refused)), others);
     assert!(reads > 195 && !buckets[0].is_throttled(), "{reads}");
-    println!("folder {}", take(&store.gets) - reads * 20);
+    assert!(take(&store.gets) < reads * 20 + 4_000, "the folder is hardly asked");
 }

@@ -4,17 +4,17 @@ use std::cell::{Cell, RefCell};
 
 use super::*;
 
-const NAMESPACES: u64 = 60;
-const WRITTEN: u64 = 6;
-/// Between the requests of each kind.
-const GAP: Duration = ms(25);
+const NAMESPACES: u64 = 150;
+const WRITTEN: u64 = 3;
+/// Queries and writes take turns.
+const GAP: Duration = ms(20);
 const RECOVERY: Duration = ms(20_000);
 
 fn name(number: u64) -> String {
     format!("tenant-{number}")
 }
 
-/// Sends queries and writes through `NODES` until `end`, none of them twice. Gives when the last that failed or was
+/// Sends queries and writes through `nodes` until `end`, none of them twice. Gives when the last that failed or was
 /// slow had been sent.
 async fn keep_busy(client: &Client, nodes: &[usize], end: Duration) -> Duration {
     let (world, last_bad) = (&client.fleet.world, Cell::new(Duration::ZERO));
@@ -27,8 +27,10 @@ async fn keep_busy(client: &Client, nodes: &[usize], end: Duration) -> Duration 
     };
     let tick = async |tick: u64| {
         sleep(GAP * tick as u32).await;
-        let write = upsert(client, [tick % 20], 0);
-        tokio::join!(biased; send(tick % NAMESPACES, READ, ms(700)), send(tick % WRITTEN, write, ms(2_500)));
+        match tick % 2 {
+            0 => send(tick / 2 % NAMESPACES, READ, ms(700)).await,
+            _ => send(tick % WRITTEN, upsert(client, [tick % 20], 0), ms(2_500)).await,
+        }
     };
     join_all((0..(end - world.now()).div_duration_f64(GAP) as u64).map(tick)).await;
     last_bad.get()
@@ -63,6 +65,7 @@ fn check_recovery(queues: bool, may_evict: usize, fault: impl AsyncFn(&Client, u
         let (last_bad, ()) = tokio::join!(biased; load, fault);
         let (took, (asked, refused)) = (last_bad.saturating_sub(ended.get()), asked.take());
         println!("usually {usual} a second; whole after {took:?}; refused {refused} of {asked}");
+        assert!(queues || refused > 0, "the limit was never met");
         assert!(took < RECOVERY, "service was not whole until {took:?} after the fault");
         assert!(asked * 10 <= (asked - refused) * 12, "{refused} of {asked} requests were refused");
         let after = storage.roster().unwrap().members;
