@@ -24,7 +24,9 @@ use crate::sparing::Room;
 use crate::store::KEYS_PER_REQUEST;
 use crate::throttle::EVERYWHERE;
 use crate::withheld::{self, RefusedPrefixes};
-use crate::{CANARIES, Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag, Trial};
+use crate::{
+    CANARIES, Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag, Trial,
+};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
 pub const PART_BYTES: u64 = 2 << 20;

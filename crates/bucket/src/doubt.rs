@@ -51,7 +51,9 @@ impl Doubt {
         let watched = async move {
             let mut unanswered = RaiseOnDrop(Some(self));
             let reply = put.await;
-            unanswered.0.take_if(|_| !matches!(reply, Err(StoreError::Failed(_) | StoreError::Throttled(_))));
+            unanswered.0.take_if(|_| {
+                !matches!(reply, Err(StoreError::Failed(_) | StoreError::Throttled(_)))
+            });
             reply
         };
         watched.boxed()

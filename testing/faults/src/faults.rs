@@ -76,7 +76,18 @@ const PROCESS_FAULTS: [ProcessFault; 11] = {
 };
 const BUCKET_FAULTS: [BucketFault; 10] = {
     use BucketFault::*;
-    [Slow, Unavailable, Throttled, Conflicts, DroppedReplies, LatePuts, Everything, CutOff, Killed, Paused]
+    [
+        Slow,
+        Unavailable,
+        Throttled,
+        Conflicts,
+        DroppedReplies,
+        LatePuts,
+        Everything,
+        CutOff,
+        Killed,
+        Paused,
+    ]
 };
 
 fn deck<T: Copy, const N: usize>(mut kinds: [T; N]) -> impl Iterator<Item = T> {

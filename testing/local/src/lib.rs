@@ -17,7 +17,9 @@ mod seaweed;
 pub use azurite::Azurite;
 pub use cluster::{BUCKET_NAME, ExternalBucket, LocalCluster, Options};
 pub use freshet_client::{Client, Reply};
-pub use freshet_emulator::{Counts, EVERYONE, Faults, KeyKind, Latency, Profile, RateLimit, Stats, Traffic};
+pub use freshet_emulator::{
+    Counts, EVERYONE, Faults, KeyKind, Latency, Profile, RateLimit, Stats, Traffic,
+};
 pub use launch::die_with_launcher;
 pub use port::Port;
 pub use process::{Process, Usage};

@@ -182,7 +182,8 @@ impl Scripted {
     ) -> Result<Option<Object>, StoreError> {
         self.gets.fetch_add(1, Ordering::Relaxed);
         let prefix = self.throttled_prefix.lock().filter(|it| key.starts_with(it));
-        let found = self.meet(prefix.map(|_| Fate::Throttled), self.objects.get(key, range)).await?;
+        let found =
+            self.meet(prefix.map(|_| Fate::Throttled), self.objects.get(key, range)).await?;
         let bytes = found.as_ref().map_or(0, |object| object.body.len());
         progress.announce(bytes as u64);
         self.bytes_read.fetch_add(bytes as u64, Ordering::Relaxed);

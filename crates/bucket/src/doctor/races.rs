@@ -74,7 +74,9 @@ fn judge(
     }
     let Some(after) = after else {
         let failure = writes.iter().find_map(|write| match &write.reply {
-            Err(StoreError::Failed(reason) | StoreError::Throttled(reason)) => Some(reason.as_str()),
+            Err(StoreError::Failed(reason) | StoreError::Throttled(reason)) => {
+                Some(reason.as_str())
+            }
             _ => None,
         });
         return Err(Finding::Unknown(failure.unwrap_or("every write was refused").into()));

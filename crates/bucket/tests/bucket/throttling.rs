@@ -117,7 +117,9 @@ async fn a_store_that_is_merely_slow_is_soon_asked_as_freely_as_before() {
 async fn a_stall_or_one_burst_sets_no_limit() {
     let (store, buckets) = calm_start(1).await;
     let resumes_at = store.host.now() + ms(3_000);
-    store.weather(move |host| Fate::Takes(resumes_at.max(host.now()) - host.now() + usual_time(host)));
+    store.weather(move |host| {
+        Fate::Takes(resumes_at.max(host.now()) - host.now() + usual_time(host))
+    });
     read_for(&store, &buckets[0], 30, ms(4_000)).await;
     assert!(!buckets[0].is_throttled());
     limit(&store, 500, true);

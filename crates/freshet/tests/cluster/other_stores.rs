@@ -280,7 +280,10 @@ async fn each_stores_way_of_asking_for_fewer_requests_is_told_from_a_failure() {
         let store = store(&ExternalBucket { endpoint: proxy.url.clone(), ..direct.clone() });
         let errors = [
             store.get("key", None).await.unwrap_err(),
-            store.put("key", "body".into(), freshet_bucket::Precondition::Absent).await.unwrap_err(),
+            store
+                .put("key", "body".into(), freshet_bucket::Precondition::Absent)
+                .await
+                .unwrap_err(),
             store.list("", None, 1).await.unwrap_err(),
             store.delete(&["key".into()]).await.unwrap_err(),
         ];

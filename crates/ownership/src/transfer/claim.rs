@@ -276,12 +276,16 @@ async fn swap(
 
 /// Saves what leads others to the namespace: its name, unless its floor shows that this was done, and a
 /// marker, since an owner that did not release it may have PUTs under way.
-async fn leave_traces(context: &Context, name: &Name, found: &Head, head: &Head) -> Result<(), Error> {
+async fn leave_traces(
+    context: &Context,
+    name: &Name,
+    found: &Head,
+    head: &Head,
+) -> Result<(), Error> {
     let Context { host, bucket, .. } = context;
     let before = Epoch(head.epoch.0 - 1);
     let used = OptionFuture::from(found.stored.is_none().then(|| note_used(bucket, name)));
-    let marker =
-        OptionFuture::from(found.owner.map(|_| put_marker(host, bucket, name, before)));
+    let marker = OptionFuture::from(found.owner.map(|_| put_marker(host, bucket, name, before)));
     let (used, marker) = futures::join!(used, marker);
     used.transpose().and(marker.transpose()).map(drop)
 }

@@ -295,7 +295,11 @@ impl Strike {
     async fn throttle(&self) {
         let World { storage, dice, .. } = &**self.world();
         storage.limit_rate(dice.pick(&[20, 50, 100, 300]), dice.chance(0.5));
-        if dice.chance(0.5) { self.crash(&[self.victim]).await } else { self.linger().await }
+        if dice.chance(0.5) {
+            self.crash(&[self.victim]).await
+        } else {
+            self.linger().await
+        }
         storage.limit_rate(0, false);
     }
 
