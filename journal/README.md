@@ -15,7 +15,7 @@ The testers and reviewers that these pages mention were language models.
 - [The headline's last tenth: cold caches](cold-caches.md)
 - [Every bug since `2dae3d4`](bugs/README.md), and [earlier bugs found by the checks](bugs.md)
 - [The cases that first showed the bugs, run together](first-cases.md)
-- [Tests that were changed](changed-tests.md)
+- [Tests that were changed](changed-tests.md), and [those that went with the lease and the inquiry](retired-tests/proof.md)
 - [Tests without their fixes](tests-without-their-fixes.md)
 - [Where the documents contradicted each other](contradictions.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
@@ -30,6 +30,7 @@ The testers and reviewers that these pages mention were language models.
 - [Sponsors: a fresh answer in one hop, trusting no clock](sponsors.md)
 - [A commit in one round trip: two keys for each slot](two-keys.md)
 - [Evidence that a lost node has ended](evidence.md)
+- [One proof: sponsors by default, no lease, and no inquiry](one-proof.md)
 - [Failure detection and roster changes](failure-detection.md)
 - [Handover, failover and outages under load](handover.md)
 - [Replica and owner](roles.md)
@@ -64,6 +65,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [The size of clusters, and what a scored row costs](cluster-size.md)
 - [Signs before the codes, and corrections after them](signs-and-corrections.md)
 - [A row is found by its own vector](own-vector.md)
+- [Pages are exact, and standings are gone](exact-pages.md)
 - [A cursor for rankings by distance](cursor.md)
 - [How far a search goes](search-effort.md)
 - [Recall that each namespace measures and holds](recall-audits.md)
@@ -131,6 +133,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 ## Operating it
 - [Damaged key files, and who else is on loopback](access.md)
 - [Listing, revoking and limiting keys](key-lifecycle.md)
+- [A tenant is an id](tenant-ids.md)
 - [One record for each request: the audit log, usage and slow queries](request-records.md)
 - [Proof of erasure, and sizes in the list call](erasure.md)
 - [Leads about undoing, purges and backups](leads-of-undo-and-backups.md)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::{FORMAT_5, Incarnation, Member, Roster, Rpc, Service, Wire};
-use freshet_model::{CopyRequest, Error, Name};
+use freshet_model::{CopyRequest, Error, Metadata, Name};
 use freshet_namespace::{Failure, PartCall, Probes, QueryText};
 use freshet_storage::receipts::RequestHash;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,7 @@ pub(crate) struct Request {
     #[serde(skip)]
     pub(crate) api_key: Option<KeyId>,
     /// For a request whose body may ask for more: the source of a copy, or the end of `read_only`.
+    /// Also for a tenant's request whose reply may name another namespace.
     pub(crate) grant: Option<Arc<Grant>>,
     pub(crate) idempotency_key: Option<RequestHash>,
     /// Whether that key is a random UUID.
@@ -108,6 +109,21 @@ impl Request {
         }
     }
 
+    /// Makes the source of the copy in its body a full name.
+    pub(crate) fn resolve_source(&self, copy: &mut CopyRequest) {
+        if let Some(grant) = &self.grant {
+            copy.source = grant.resolve(&copy.source);
+        }
+    }
+
+    /// The reply that gives its client this `metadata`.
+    pub(crate) fn render_metadata(&self, mut metadata: Metadata) -> Vec<u8> {
+        if let (Some(grant), Some(branching)) = (&self.grant, &mut metadata.properties.branching) {
+            branching.parent = grant.show(&branching.parent);
+        }
+        freshet_api::render_metadata(&metadata)
+    }
+
     pub(crate) fn may_copy(&self, copy: &CopyRequest) -> bool {
         self.grant.as_ref().is_some_and(|grant| {
             grant.covers(&copy.source)
@@ -129,13 +145,9 @@ pub(crate) struct Attempt {
     /// Set if a follower may answer, to the digest of the replica set that the router knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) known_replicas: Option<u64>,
-    /// The router, and the node that passed the attempt on for it, unless their clocks are trusted
-    /// to show a pause.
+    /// The router, and the node that passed the attempt on for it.
     #[serde(default)]
     pub(crate) holders: [Option<Incarnation>; 2],
-    /// Whether the router has a lease. If not, the answer must rest on nobody else's either.
-    #[serde(default)]
-    pub(crate) trusts_clocks: bool,
     /// Set if the router could have been frozen with this change in hand, unknown to itself, until that long ago.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) unwatched_until: Option<Duration>,

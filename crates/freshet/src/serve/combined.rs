@@ -29,7 +29,6 @@ const ADVERTISED_INDEXER_PORT: u16 = 8090;
 
 /// The flags of `freshet serve`.
 #[derive(clap::Args)]
-#[command(mut_arg("sponsors", |it| it.default_value("3")))]
 #[command(mut_arg("bucket", |it| it.required(false).default_value("").hide_default_value(true).help(
     "Keep the rows in s3://bucket, az://container or gs://bucket, with or without a /prefix. The \
      usual AWS_*, AZURE_* or GOOGLE_* variables say how to reach it [default: a folder in --data]"

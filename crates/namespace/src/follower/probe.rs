@@ -1,4 +1,4 @@
-//! Probing the bucket: finding all that a follower may lack, without the owner and without a lease.
+//! Probing the bucket: finding all that a follower may lack, without the owner.
 //!
 //! 1. Read the log onward from the confirmed position to its first empty slot. Every write that was
 //!    acknowledged before then is confirmed, or is among the entries found, which are *in doubt*.
@@ -9,9 +9,7 @@
 //! The log must reach as far as the floor, and any [later entries](super::lookahead), show it to go.
 //! And it must leave each epoch just where the head records that to end.
 //!
-//! In that order it assumes nothing about clocks, and takes two round trips. Nothing is collected
-//! until a grace period after the head has passed it, so the reads may also go side by side, if
-//! they end well within that period. A process that trusts no clock keeps the order.
+//! In that order it assumes nothing about clocks, and takes two round trips.
 //!
 //! Probes overlap, and the entries in doubt may be large. So a probe only peeks at each slot, and all
 //! probes share one copy of each entry: the one that was fed, or else one download. That begins only
@@ -139,18 +137,11 @@ impl Prober {
         let rest_of_epoch = known.end..known.end.epoch.next().start();
         let fed = self.knowledge.waiting.borrow().range(rest_of_epoch).count();
         let expected = known.newly_found.max(fed);
-        let look = |epoch| self.lookahead.look(&self.knowledge, known.end, expected, epoch);
-        let heard = self.knowledge.heard.borrow().head.as_ref().map(|head| head.epoch);
-        let epoch = heard.unwrap_or(known.end.epoch);
-        let ((mut log, head, stored_end), mut filled) =
-            futures::try_join!(self.read(known.end, expected), look(epoch))?;
-        if head.epoch > epoch {
-            filled = filled.max(Box::pin(look(head.epoch)).await?);
-        }
+        let (mut log, head, filled) = self.read(known.end, expected).await?;
         check_head(&head, from)?;
         // Its seals were lost, or came after we looked.
         let next_epoch = head.recorded_ends().is_end(log.end).then(|| log.end.epoch.next().start());
-        self.check_end(&mut log, filled.max(next_epoch).max(Some(stored_end))).await?;
+        self.check_end(&mut log, next_epoch.max(Some(filled))).await?;
         self.check_recorded_ends(&head, &known, &log)?;
         // Only these were found before the head was read, and so are known to be of our generation.
         self.confirm(&known);
@@ -170,26 +161,22 @@ impl Prober {
     }
 
     /// The log from `from`, and a head that would show it if any of that had been collected.
-    /// Also how far the floor showed the log to go. That is read beside the log, since later it would
+    /// Also how far the floor and later entries showed the log to go. Those are read beside the log, since later they would
     /// count entries that came too late to matter.
     async fn read(
         &self,
         from: Position,
         expected: usize,
     ) -> Result<(Onward<Peeked>, Arc<Head>, Position), Error> {
-        let context = self.knowledge.replica.context();
-        let (host, limit) = (&context.host, context.cluster.trusted_grace() / 2);
-        let log = self.knowledge.peek(from, expected, None);
-        let began = host.now();
-        let (log, head) = futures::try_join!(log, self.read_head())?;
-        let stored_end = head.stored_end();
-        if host.now() - began < limit {
-            return Ok((log, head, stored_end));
-        }
-        if !limit.is_zero() {
-            metrics::counter!("freshet_follower_slow_probes_total").increment(1);
-        }
-        Ok((log, self.read_head().await?, stored_end))
+        let look = |epoch| self.lookahead.look(&self.knowledge, from, expected, epoch);
+        let heard = self.knowledge.heard.borrow().head.as_ref().map(|head| head.epoch);
+        let (epoch, log) = (heard.unwrap_or(from.epoch), self.knowledge.peek(from, expected, None));
+        let (log, head, filled) = futures::try_join!(log, self.read_head(), look(epoch))?;
+        let look_again =
+            async { if head.epoch > epoch { Box::pin(look(head.epoch)).await } else { Ok(None) } };
+        let (later_head, filled_later) = futures::try_join!(self.read_head(), look_again)?;
+        let filled = filled.max(filled_later).into_iter().fold(head.stored_end(), Position::max);
+        Ok((log, later_head, filled))
     }
 
     /// The head, unless our endpoint has come to lead to a copy of the bucket, whose log ends too soon.

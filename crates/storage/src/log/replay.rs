@@ -175,9 +175,9 @@ impl Replay {
         stream::iter(starts).map(read).buffered(CONCURRENT_EPOCHS).try_collect().await.map(Self)
     }
 
-    /// Whether some epoch's end is still to be sealed.
-    pub fn lacks_seal(&self) -> bool {
-        self.0.iter().any(|log| !log.sealed)
+    /// Whether only an empty slot says where some epoch ends.
+    pub fn has_open_end(&self) -> bool {
+        self.0.iter().any(|log| !log.sealed && log.recorded_end.is_none())
     }
 
     /// Reads on, wherever the `listed` objects of the namespace go further than it has looked.
