@@ -40,6 +40,7 @@ The testers and reviewers that these pages mention were language models.
 - [One cluster, one location](locations.md)
 - [Hedging, retries and time limits](hedging.md)
 - [A full link to the bucket](full-links.md)
+- [A store that limits its rate, and cheap takeovers](throttling.md)
 - [Suspicions, and what came of them](suspicions.md)
 - [A search for deadly requests](deadly-requests.md)
 

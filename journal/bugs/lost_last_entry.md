@@ -88,3 +88,5 @@ Someone else ran it with [two damages at once, and with followers](../first-case
 
 An independent tester lost runs of 2 to 24 entries beside real followers that make their own looks. All four were refused, where `ae91e24a` was stale in two of two.
 With 30 followed namespaces that all probed, p90 was 2.4-3.8 s, against 0.7-1.8 s before, in three runs each on a busy machine.
+
+A new owner has since come to [look less far](../throttling.md#cheap-takeovers) where there is a floor, and a probe looks into the next epoch only once that has begun.

@@ -1,0 +1,107 @@
+# A store that limits its rate
+
+## The problem
+Four nodes with 100 warm namespaces made 362 requests a second. On a bucket that served twice that, one killed node, or ten
+seconds at half the usual rate, kept `78f40ed8` down for as long as the load lasted. It then asked for three times what it
+was served. A trace of every request showed a loop:
+
+1. An owner is killed, or evicted because its reads of the roster are refused.
+2. Its followers probe the log instead, at 70-90 GETs each. Those were 19-50% of all requests, and starved the successor.
+3. A takeover reads 62-100 keys of the log. If one of them is refused for 5 s, the claim fails, and leaves one more epoch to
+   read. Namespaces reached epoch 12.
+4. Retries of commits and lookups were free, and each added a GET.
+
+## What each change gains by itself
+From a prototype of `78f40ed8`, with a switch for each. A figure is the seconds from the fault's end until service was whole,
+in one run. "Never" is not within 90 s.
+
+| | Kill | Dip, refusing | Dip, queueing |
+|---|--:|--:|--:|
+| No change | never; 55 | never | never |
+| A short replay that keeps what it has read | 0; 0 | 60; never | never |
+| An adaptive rate, by priority | 7; 14 | 1; never | 6; 28 |
+| No probes while throttled | 1; 0 | 32; 15 | 1; 1 |
+| The last two | 0; 0; 0; 0 | 5; 1; 19; 2 | 2; 1; 1; 3 |
+
+Every refusing dip that took over 5 s with a rate had evicted a live node. So all four were built: those three, and no eviction.
+
+## The rate
+`rate.rs` learns it and `throttle.rs` spends it. The figures here are on virtual time, and repeat exactly:
+
+    cargo test -p freshet-bucket throttling -- --nocapture
+
+Each process has 100 callers that never rest, for 60 s. The cells are requests asked over requests served.
+
+| Design | 1 process, 100 a second | 4; 700 | 4; 180 | 6; 180 | Shares of the 4 at 180 |
+|---|--:|--:|--:|--:|---|
+| Cut to what was accepted; learn to bear refusals after 4 s at the least rate | 1.13 | | 1.36 | | 172, 4, 3, 3 |
+| Cut to 0.85 of that | 1.08 | | 1.61 | | 86, 70, 10, 15 |
+| No learning; a fixed 22% is borne | 1.08 | 1.10 | 1.25 | 1.40 | 145, 12, 11, 10 |
+| Requests go in bunches | 1.11 | 1.08 | 1.23 | 1.32 | 66, 46, 33, 27 |
+| 25% is borne at first, and 14% under a limit | 1.08 | 1.05 | 1.14 | 1.22 | 61, 51, 32, 26 |
+| Only a refusal that follows another counts | 1.08 | 1.17 | 1.19 | 1.29 | 56, 45, 37, 33 |
+| **The fifth, with a trial of 45% after 12 s at a low rate** | 1.09 | 1.09 | 1.19 | 1.28 | 59, 44, 47, 20 |
+
+- **Even spacing starves the slow.** A token bucket gives each token to whoever asks next. A process that sends quickly and evenly
+  sees 20% refused while the others see nearly all, so they cut and it does not. I had expected additive growth to even that out.
+  Bunches 25-75 ms apart did.
+- **Learning to bear refusals is contagious.** A starved process concludes that refusals are not of its making, sends more, and
+  starves the next. The trial that was kept ends at its first cut, and each further one waits three times as long.
+- **Why there is a trial at all.** A store that refuses 15% at random got 45 reads a second from 300 callers without it, and
+  1,365 with it. At 20% it is 1,565, and at 30% 927, of 2,000. It costs 0.05 in the last two columns. With 40% a trial, 30% stayed at 16.
+- **The bound of 1.2 is missed** when the limit leaves each process only about 30 requests a second for a minute.
+- **The rate binds only the folders that were refused,** until the roster is refused too. Otherwise one tenant whose objects always get
+  `SlowDown` would hold the whole process at 15 requests a second.
+- **Priority is a head start, not a strict order.** A request gives way to more urgent ones for 1, 2 or 6 s. Commits alone can
+  exceed the limit, and a takeover would then never end. For the same reason a throttled owner keeps one entry in flight.
+- **The budget of resends stays.** It still bounds what is sent to a store that fails or hangs, where there is no rate to learn, and a
+  limit would slow the recovery. Under a limit the rate pays for retries in its place, and nothing is hedged.
+
+### Queues
+A round is late if its quickest answer took twice the usual time and 250 ms more.
+
+- Counting only the requests sent since the round began saw a queue of 4 s after 5 s, when calls had failed. Now that applies only after a cut.
+- Doubling the rate each round overshot 15 times, since a queue shows half a second late. Growth now starts at 2% and stays within
+  2.5 times what is answered.
+- **One late round was far too little.** On a busy machine the emulator stalled for a second or two, and all six processes cut to
+  15 a second. Two in a row were no better. It now takes five, and after a queue that does not recur the rate grows by 40% a round.
+- With 800 callers that never rest, the median delay is 364 ms at a limit of 700, and 884 ms at 180, against 1.1 s and 4.4 s. It swings, up to 3.5 s.
+- A store that turns ten times slower gets 169 reads a second from 300 callers in its first 10 s, and then all 206.
+
+## Cheap takeovers
+The floor says how far the log goes. Reading 26 slots beyond it under both keys only guarded against a floor that had gone back
+*and* the loss of both keys of some entries.
+
+| Evidence against an old floor | Keys of an idle log | Why |
+|---|--:|---|
+| 26 slots, as before | 62 | |
+| None | 4 | One lost entry beside an old floor would pass |
+| The claim's listing, always | 4 | It takes ten round trips, which every takeover would wait for |
+| **Two slots, and 26 if either is filled or there is no floor. After a full stop, the listing** | **8** | |
+
+After a full stop, requests already waited for that listing. The seal now waits too, which adds two round trips there, and any
+run of lost entries is noticed, where 26 was the limit. **One case is weaker:** a floor goes back under a running cluster, and 3 to 26
+entries in a row lose both keys. The successor then serves without them, and its sweep reports it, as for longer runs before.
+
+A claim that fails before it has served goes on with its epoch at the next attempt. `ownership.pml` holds with that, and breaks if
+an epoch that was served is taken up again. It already sealed at the first empty slot, as `floor.pml` does, so the shorter look changes no model.
+A call that is refused or held now gets up to 25 s more, so an opening keeps what it has read.
+
+**A probe is cheaper, but not as cheap:** about 40 GETs, from 70. It no longer looks into an epoch that has not begun. The other 26 are
+what `a_follower_notices_a_run_of_lost_entries` needs, since a follower has no listing to wait for. With a takeover's two
+slots a probe would make about 15, and give up that guard.
+
+## Runs of real processes
+Four nodes with one thread each and two indexers, in a debug build, on five cores. Each second there are 400 queries to 100
+namespaces and 200 writes. A proxy limits the bucket to twice the usual rate. The trigger is a node that is killed for 10 s, or 10 s at
+half the usual rate. "All" is every process killed, with no limit. A figure is the seconds from the fault's end until twelve good seconds in a row began. Builds ran on
+the same cores, and the load is that of the whole machine, which has 32. No answer was wrong in any run.
+
+| Build | Load | Kill | Dip, refusing | Dip, queueing | All | Asked over served, in the trigger |
+|---|--:|--:|--:|--:|--:|---|
+| The rate, with the old takeover | 66 | 0 | 0 | 0 | **46** | 1.07; 1.17; 1.12 |
+| Cheap takeovers; two late rounds make a queue | 52-81 | 5 | **never** | not run | **23** | 1.19; 1.11 |
+RUNS
+
+In the first two, "All" took the test's own proxy, short of CPU, for a queue. In the second, the dip's recovery failed on queries of over
+150 ms while nothing was throttled, and the client itself lagged by 1.5 s. Later runs had priority on their cores.
