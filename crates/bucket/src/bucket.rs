@@ -57,6 +57,7 @@ pub(crate) struct Kinds {
     get: Kind,
     replay: Kind,
     range: Kind,
+    deferrable: Kind,
     download: Kind,
     pub conditional: Kind,
     put: Kind,
@@ -117,6 +118,7 @@ impl Bucket {
             get: Kind::new("get", Priority::Lookup, read, 1),
             replay: Kind::new("replay", Priority::Replay, read, 1),
             range: Kind::new("range", Priority::Range, read, 1),
+            deferrable: Kind::new("range", Priority::Deferrable, read, 1),
             download: Kind::new("download", Priority::Fill, read, 3),
             conditional: Kind::new("conditional_put", Priority::Commit, write, 1),
             put: Kind::new("put", Priority::Commit, write, 1),
@@ -403,6 +405,7 @@ impl Bucket {
             Priority::Fill | Priority::AwaitedFill => {
                 (&self.kinds.download, MAX_DOWNLOAD_PART_BYTES)
             }
+            Priority::Deferrable => (&self.kinds.deferrable, PART_BYTES),
             _ => (&self.kinds.range, PART_BYTES),
         };
         self.get_parts(parts, Some(permit), key, range).await

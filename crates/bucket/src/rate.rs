@@ -16,10 +16,8 @@ use freshet_host::Instant;
 const MIN_RATE: f64 = 15.0;
 /// Rates are averaged over about this long.
 const AVERAGED: Duration = Duration::from_millis(500);
-/// Of what the store served. A process that kept all of that would leave none to the others.
+/// Of what the store served. A process that kept all of that would leave none to the others, and no queue would drain.
 const AFTER_CUT: f64 = 0.8;
-/// A queue drains only while less is sent than is served. The longer it is, the less is sent, down to this share.
-const LEAST_WHILE_QUEUEING: f64 = 0.55;
 /// A calm round adds a step, which evens out the processes' rates, and a share, which grows with each such round.
 const STEP: f64 = 1.0;
 const FIRST_GROWTH: f64 = 0.02;
@@ -51,7 +49,6 @@ const ROUND_ANSWERS: u32 = 4;
 const QUEUEING: Duration = Duration::from_millis(250);
 /// A queue stands after so many of those in a row. A stall at either end, or one burst, makes only a few.
 const LATE_ROUNDS: u32 = 5;
-const LATE_ROUNDS_UNDER_LIMIT: u32 = 2;
 /// A queue that does not come again may have been a burst's, so the rate then grows quickly.
 const QUEUES_RECUR_WITHIN: Duration = Duration::from_secs(15);
 const GROWTH_AFTER_ONE_QUEUE: f64 = 0.4;
@@ -220,11 +217,10 @@ impl Rate {
         let before = self.queue.take();
         let is_late = delay > 2 * usual + QUEUEING;
         self.late_rounds = if is_late { self.late_rounds.saturating_add(1) } else { 0 };
-        let needed = if self.limit.is_some() { LATE_ROUNDS_UNDER_LIMIT } else { LATE_ROUNDS };
         match (is_late, before) {
             (false, None) => return self.grow(now),
             (false, Some(_)) => return self.resume(now),
-            (true, None) if self.late_rounds < needed => return,
+            (true, None) if self.late_rounds < LATE_ROUNDS => return,
             (true, _) => {}
         }
         let change = before.map_or(f64::MAX, |before| delay.div_duration_f64(before.delay));
@@ -236,14 +232,13 @@ impl Rate {
             return;
         }
         self.queue = Some(Standing { delay, futile_rounds });
-        let share = LEAST_WHILE_QUEUEING.max(1.0 / (1.0 + delay.as_secs_f64()));
-        let rate = if is_draining { f64::MAX } else { self.answered.at(now) * share };
+        let rate = if is_draining { f64::MAX } else { self.answered.at(now) * AFTER_CUT };
         self.cut(rate.min(self.limit.unwrap_or(rate)), now);
     }
 
     /// The queue has drained. Meanwhile the store served all that it can, unless the queue was short.
     fn resume(&mut self, now: Instant) {
-        self.cut(self.answered.at(now) * AFTER_CUT, now);
+        self.cut(self.limit.unwrap_or(0.0).max(self.answered.at(now) * AFTER_CUT), now);
         if self.drained_at.replace(now).is_none_or(|last| now >= last + QUEUES_RECUR_WITHIN) {
             self.growth = GROWTH_AFTER_ONE_QUEUE;
         }

@@ -57,9 +57,10 @@ fn deference(priority: Priority) -> Duration {
     use Priority::*;
     Duration::from_secs(match priority {
         Commit | Lookup => 0,
-        Replay => 1,
-        AwaitedFill | Range | Blocks | Records => 2,
-        Fill | Deferrable | Write | Upkeep => 6,
+        // Until one fill has come, each query asks for dozens of records.
+        Replay | AwaitedFill | Fill => 1,
+        Range | Blocks | Records => 3,
+        Deferrable | Write | Upkeep => 6,
     })
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_bucket::queue::Priority;
-use freshet_bucket::{Bucket, Created};
+use freshet_bucket::{Bucket, Created, read_cost};
 use freshet_emulator::{RateLimit, Turns};
 use freshet_host::{Host, Instant};
 use freshet_scripted::{Fate, Scripted, ms, take};
@@ -172,6 +172,22 @@ async fn commits_overtake_other_work_and_what_could_not_begin_soon_is_refused() 
     // Longer than a call may otherwise take, and yet none has failed.
     assert!(lists_took > ms(7_000) && ranges_took < lists_took - ms(2_000));
     assert!(lists.iter().all(Result::is_ok) && ranges.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_overtakes_the_reads_that_it_would_make_needless() {
+    let (store, buckets) = calm_start(1).await;
+    let bucket = &buckets[0];
+    limit(&store, 100, false);
+    let misses = join_all((0..700).map(|_| bucket.get_range("segment", 0..1)));
+    let fill = async {
+        store.host.sleep(ms(1_500)).await;
+        let turn =
+            bucket.queue().enter(Priority::Fill, bucket.queue().ticket(0), read_cost(1)).await;
+        store.timed(bucket.get_range_in_turn(&turn, "segment", 0..1)).await
+    };
+    let (_, (read, took)) = tokio::join!(misses, fill);
+    assert!(read.is_ok() && took < ms(500), "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]
