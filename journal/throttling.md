@@ -52,7 +52,7 @@ Each process has 100 callers that never rest, for 60 s. The cells are requests a
 - **The bound of 1.2 is missed** when the limit leaves each process only about 30 requests a second for a minute.
 - **The rate binds only the folders that were refused,** until the roster is refused too. Otherwise one tenant whose objects always get
   `SlowDown` would hold the whole process at 15 requests a second.
-- **Priority is a head start, not a strict order.** A request gives way to more urgent ones for 1, 2 or 6 s. Commits alone can
+- **Priority is a head start, not a strict order.** A request gives way to more urgent ones for 1, 3 or 6 s. Commits alone can
   exceed the limit, and a takeover would then never end. For the same reason a throttled owner keeps one entry in flight.
 - **The budget of resends stays.** It still bounds what is sent to a store that fails or hangs, where there is no rate to learn, and a
   limit would slow the recovery. Under a limit the rate pays for retries in its place, and nothing is hedged.
@@ -101,7 +101,13 @@ the same cores, and the load is that of the whole machine, which has 32. No answ
 |---|--:|--:|--:|--:|--:|---|
 | The rate, with the old takeover | 66 | 0 | 0 | 0 | **46** | 1.07; 1.17; 1.12 |
 | Cheap takeovers; two late rounds make a queue | 52-81 | 5 | **never** | not run | **23** | 1.19; 1.11 |
+| Five late rounds; fills wait behind queries | 50-107 | 8 | **never** | not run | **57** | 1.17; 1.18 |
 RUNS
 
 In the first two, "All" took the test's own proxy, short of CPU, for a queue. In the second, the dip's recovery failed on queries of over
 150 ms while nothing was throttled, and the client itself lagged by 1.5 s. Later runs had priority on their cores.
+
+The third found **a loop of the throttle's own making.** I had ranked fills of the cache as background work. Each new segment then came 5 s late,
+queries read their records from the bucket meanwhile, 600 a second, and that kept the rate bound for as long as the load lasted. Fills
+now rank with openings. It also showed that, under a limit, each two late rounds of noise cut the rate to 0.44. A queue now takes five
+at any time, and cuts to 0.8.

@@ -209,6 +209,12 @@ impl Bucket {
         self.link.throttle.is_on(self.host.now())
     }
 
+    /// Whether the store has just refused or queued a request, and served one in the last few seconds. A read of
+    /// the roster that brings nothing then says little of this process's path.
+    pub fn is_objecting(&self) -> bool {
+        self.link.throttle.is_objecting(self.host.now())
+    }
+
     /// When a process that `began` to wait for the bucket then should give up, if its `patience` is for a store that
     /// is silent or fails. One that throttles would only be asked for more by a process that exits and starts again.
     pub fn gives_up_at(&self, began: Instant, patience: Duration) -> Instant {

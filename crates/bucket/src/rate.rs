@@ -49,6 +49,7 @@ const ROUND_ANSWERS: u32 = 4;
 const QUEUEING: Duration = Duration::from_millis(250);
 /// A queue stands after so many of those in a row. A stall at either end, or one burst, makes only a few.
 const LATE_ROUNDS: u32 = 5;
+const LATE_ROUNDS_AGAIN: u32 = 2;
 /// A queue that does not come again may have been a burst's, so the rate then grows quickly.
 const QUEUES_RECUR_WITHIN: Duration = Duration::from_secs(15);
 const GROWTH_AFTER_ONE_QUEUE: f64 = 0.4;
@@ -217,10 +218,11 @@ impl Rate {
         let before = self.queue.take();
         let is_late = delay > 2 * usual + QUEUEING;
         self.late_rounds = if is_late { self.late_rounds.saturating_add(1) } else { 0 };
+        let needed = if self.has_had_queue(now) { LATE_ROUNDS_AGAIN } else { LATE_ROUNDS };
         match (is_late, before) {
             (false, None) => return self.grow(now),
             (false, Some(_)) => return self.resume(now),
-            (true, None) if self.late_rounds < LATE_ROUNDS => return,
+            (true, None) if self.late_rounds < needed => return,
             (true, _) => {}
         }
         let change = before.map_or(f64::MAX, |before| delay.div_duration_f64(before.delay));
@@ -239,9 +241,14 @@ impl Rate {
     /// The queue has drained. Meanwhile the store served all that it can, unless the queue was short.
     fn resume(&mut self, now: Instant) {
         self.cut(self.limit.unwrap_or(0.0).max(self.answered.at(now) * AFTER_CUT), now);
-        if self.drained_at.replace(now).is_none_or(|last| now >= last + QUEUES_RECUR_WITHIN) {
+        if !self.has_had_queue(now) {
             self.growth = GROWTH_AFTER_ONE_QUEUE;
         }
+        self.drained_at = Some(now);
+    }
+
+    fn has_had_queue(&self, now: Instant) -> bool {
+        self.drained_at.is_some_and(|at| now < at + QUEUES_RECUR_WITHIN)
     }
 
     fn grow(&mut self, now: Instant) {

@@ -30,6 +30,8 @@ const MAX_FOLDERS: usize = 4096;
 const BURST: Duration = Duration::from_millis(100);
 /// A store that has served nothing for this long is not throttling, but down.
 const DOWN_AFTER: Duration = Duration::from_secs(2);
+/// The roster is read several times in this long.
+const OBJECTING_FOR: Duration = Duration::from_secs(1);
 /// Requests go in bunches, up to this far apart. A store gives each turn that it earns to whoever asks next, so a
 /// process that sent quickly and evenly would get them all, and slower ones would be refused everything.
 const BUNCHING: Duration = Duration::from_millis(50);
@@ -123,6 +125,13 @@ impl Throttle {
     pub fn is_on(&self, now: Instant) -> bool {
         let state = self.lock(now);
         state.price(EVERYWHERE, now).is_some() && now < state.rate.last_answer() + DOWN_AFTER
+    }
+
+    /// Whether the store has just refused or queued a request, though it serves some.
+    pub fn is_objecting(&self, now: Instant) -> bool {
+        let state = self.0.lock();
+        let is_recent = !state.bound.is_empty() && now < state.last_objection + OBJECTING_FOR;
+        is_recent && now < state.rate.last_answer() + 3 * DOWN_AFTER
     }
 
     pub fn last_objection(&self) -> Instant {

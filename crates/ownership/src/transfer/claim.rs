@@ -321,6 +321,7 @@ async fn swap_and_load(
     let claim = Box::pin(check_epoch_is_new(host, bucket, (name, head), claim));
     let room = &Arc::new(Room::new(host, &context.memory));
     let is_claimed = AtomicBool::new(false);
+    let is_takeover = found.owner.is_some() && found.owner != head.owner;
     // Reading runs beside the claim: if the claim succeeds the head had not changed, so nothing
     // that it needs had been collected. Sealing waits, since only a claim gives leave to write.
     let log = async {
@@ -329,8 +330,7 @@ async fn swap_and_load(
         let (tag, mut replay) = futures::try_join!(claim, replay)?;
         is_claimed.store(true, Ordering::Relaxed);
         // The floor, by which the replay went, may have been put back while the cluster was stopped.
-        if let Some(listing) =
-            listing.filter(|_| found.owner != head.owner && replay.has_open_end())
+        if let Some(listing) = listing.filter(|_| is_takeover && replay.has_open_end())
             && let Some(listed) = listing.awaited(host).await
         {
             Box::pin(replay.look_as_far_as(host, bucket, name, &listed)).await?;

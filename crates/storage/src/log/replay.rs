@@ -36,7 +36,8 @@ const MAX_WINDOW: u64 = 1024;
 const MAX_EXPECTED_IN_FLIGHT: u64 = 8;
 
 /// The look beyond an empty slot that the floor agrees with. If the floor has gone back, these still show any loss
-/// of as many entries in a row. A longer run is left to listings.
+/// of as many entries in a row. A longer run is left to listings. An epoch that an earlier claim has left open may have
+/// been found damaged, so it gets the full look.
 const GLANCE_SLOTS: u64 = 2;
 
 /// More than an owner has entries in flight, so an entry this far beyond a slot says that it was filled.
@@ -165,7 +166,11 @@ impl Replay {
                 lone_entries: Vec::new(),
                 room: room.cloned(),
                 is_last,
-                lookahead: if head.stored.is_some() { GLANCE_SLOTS } else { LOOKAHEAD_SLOTS },
+                lookahead: if is_last && head.stored.is_some() {
+                    GLANCE_SLOTS
+                } else {
+                    LOOKAHEAD_SLOTS
+                },
                 claims: head.claims.clone(),
                 old_entries: head.old_entries.clone(),
                 encryption: head.encryption(),
