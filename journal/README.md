@@ -37,6 +37,7 @@ The testers and reviewers that these pages mention were language models.
 - [Followers: strong reads on a node that is not the owner](replicas.md)
 - [Late duplicates](late-duplicates.md)
 - [Deferrals and probes](deferrals-and-probes.md)
+- [One rule for resends](one-rule-for-resends.md)
 - [One cluster, one location](locations.md)
 - [Hedging, retries and time limits](hedging.md)
 - [Deadly requests: deleting the witnesses](deadly-requests.md)
