@@ -52,6 +52,10 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
+    pub fn is_awaited(&self) -> bool {
+        self.wait_until.is_some()
+    }
+
     /// What was listed, if requests wait for that and it comes in time.
     pub async fn awaited(&self, host: &Host) -> Option<Arc<Listed>> {
         host.until(self.wait_until?, self.listed.clone()).await.ok()?

@@ -451,7 +451,8 @@ impl Registry {
             replica.usage().note_request();
         }
         let receipts = intent.needs_receipts.then(|| EarlyReceipts::read(context, name, head));
-        let aids = Aids { preview, listing: listing.as_ref(), unserved: &self.unserved };
+        let (is_sweep, unserved) = (intent.has_traces, &self.unserved);
+        let aids = Aids { preview, listing: listing.as_ref(), is_sweep, unserved };
         let owner = claim::take(replica, held, found, claim, intent.purpose, aids).await?;
         let owner = owner.with_receipts(receipts.flatten());
         if let Some(listing) = listing {

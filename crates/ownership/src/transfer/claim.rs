@@ -136,6 +136,7 @@ pub(crate) struct Aids<'a> {
     /// Gets a replica of the indexed part alone, while the claim or a seal is still awaited.
     pub preview: oneshot::Sender<Replica>,
     pub listing: Option<&'a Listing>,
+    pub is_sweep: bool,
     pub unserved: &'a UnservedClaims,
 }
 
@@ -314,7 +315,7 @@ async fn swap_and_load(
     (found, expected): (&Head, Option<Tag>),
     (head, held): (&Head, Option<State>),
     purpose: Purpose,
-    Aids { preview, listing, .. }: Aids<'_>,
+    Aids { preview, listing, is_sweep, .. }: Aids<'_>,
 ) -> Result<(Tag, State), Error> {
     let Context { host, bucket, .. } = &**context;
     let claim = swap(context, name, expected, head);
@@ -330,10 +331,14 @@ async fn swap_and_load(
         let (tag, mut replay) = futures::try_join!(claim, replay)?;
         is_claimed.store(true, Ordering::Relaxed);
         // The floor, by which the replay went, may have been put back while the cluster was stopped.
-        if let Some(listing) = listing.filter(|_| is_takeover && replay.has_open_end())
-            && let Some(listed) = listing.awaited(host).await
-        {
-            Box::pin(replay.look_as_far_as(host, bucket, name, &listed)).await?;
+        match listing.filter(|it| it.is_awaited() && is_takeover && replay.has_open_end()) {
+            // Sweeps go a few at a time, so a later seal would hold up every purge behind this one.
+            Some(_) if is_sweep => Box::pin(replay.look_far(host, bucket, name)).await?,
+            Some(listing) => {
+                let listed = listing.awaited(host).await.unwrap_or_default();
+                Box::pin(replay.look_as_far_as(host, bucket, name, &listed)).await?;
+            }
+            None => {}
         }
         Ok::<_, Error>((tag, replay.seal_all(host, bucket, name).await?))
     };

@@ -185,6 +185,20 @@ impl Replay {
         self.0.iter().any(|log| !log.sealed && log.recorded_end.is_none())
     }
 
+    /// Reads as far beyond each end as it would without a floor.
+    pub async fn look_far(
+        &mut self,
+        host: &Host,
+        bucket: &Bucket,
+        name: &Name,
+    ) -> Result<(), Error> {
+        for log in self.0.iter_mut().filter(|log| !log.sealed && log.lookahead < LOOKAHEAD_SLOTS) {
+            log.lookahead = LOOKAHEAD_SLOTS;
+            log.read_on(host, bucket, name).await?;
+        }
+        Ok(())
+    }
+
     /// Reads on, wherever the `listed` objects of the namespace go further than it has looked.
     pub async fn look_as_far_as(
         &mut self,
