@@ -80,7 +80,8 @@ The floor says how far the log goes. Reading 26 slots beyond it under both keys 
 | **Two slots, and 26 if either is filled or there is no floor. After a full stop, the listing** | **8** | |
 
 After a full stop, requests already waited for that listing. The seal now waits too, which adds two round trips there, and any
-run of lost entries is noticed, where 26 was the limit. **One case is weaker:** a floor goes back under a running cluster, and 3 to 26
+run of lost entries is noticed, where 26 was the limit. Sweeps look 26 ahead instead: with the wait, the purge behind 400 other
+namespaces missed its test's limit. So did the deletion of a damaged namespace, while each of its reopenings waited. **One case is weaker:** a floor goes back under a running cluster, and 3 to 26
 entries in a row lose both keys. The successor then serves without them, and its sweep reports it, as for longer runs before.
 
 A claim that fails before it has served goes on with its epoch at the next attempt. `ownership.pml` holds with that, and breaks if
@@ -102,6 +103,8 @@ the same cores, and the load is that of the whole machine, which has 32. No answ
 | The rate, with the old takeover | 66 | 0 | 0 | 0 | **46** | 1.07; 1.17; 1.12 |
 | Cheap takeovers; two late rounds make a queue | 52-81 | 5 | **never** | not run | **23** | 1.19; 1.11 |
 | Five late rounds; fills wait behind queries | 50-107 | 8 | **never** | not run | **57** | 1.17; 1.18 |
+| Fills rank with openings; a queue cuts to 0.8 | 53-108 | 0 | 2 | 5 | 20 | 1.05; 1.14; **1.88** |
+| The same | 68-72 | 7 | 0 | 4 | **24** | 1.06; 1.15; **1.66** |
 RUNS
 
 In the first two, "All" took the test's own proxy, short of CPU, for a queue. In the second, the dip's recovery failed on queries of over
@@ -109,5 +112,9 @@ In the first two, "All" took the test's own proxy, short of CPU, for a queue. In
 
 The third found **a loop of the throttle's own making.** I had ranked fills of the cache as background work. Each new segment then came 5 s late,
 queries read their records from the bucket meanwhile, 600 a second, and that kept the rate bound for as long as the load lasted. Fills
-now rank with openings. It also showed that, under a limit, each two late rounds of noise cut the rate to 0.44. A queue now takes five
-at any time, and cuts to 0.8.
+now rank with openings. It also showed that, under a limit, each two late rounds of noise cut the rate to 0.44. A queue now cuts to 0.8,
+and two late rounds are enough only within 15 s of the last queue.
+
+**What is missed.** The milder answer to a queue costs much during a queueing dip: the cluster asks for 1.7-1.9 times what is served and
+refuses queries for 9 s, where the first build kept them all. The harsh one made a full restart take 46 s. No setting that I tried did both.
+A full restart takes 20-24 s, of which starting and fencing take about 11. [Under a limit](bugs/full_restart_under_a_limit.md) it takes longer.
