@@ -105,7 +105,7 @@ the same cores, and the load is that of the whole machine, which has 32. No answ
 | Five late rounds; fills wait behind queries | 50-107 | 8 | **never** | not run | **57** | 1.17; 1.18 |
 | Fills rank with openings; a queue cuts to 0.8 | 53-108 | 0 | 2 | 5 | 20 | 1.05; 1.14; **1.88** |
 | The same | 68-72 | 7 | 0 | 4 | **24** | 1.06; 1.15; **1.66** |
-RUNS
+| The same | 87-93 | 0 | 6 | **22** | **21** | 1.06; **1.22**; **about 3** |
 
 In the first two, "All" took the test's own proxy, short of CPU, for a queue. In the second, the dip's recovery failed on queries of over
 150 ms while nothing was throttled, and the client itself lagged by 1.5 s. Later runs had priority on their cores.

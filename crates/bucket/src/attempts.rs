@@ -71,11 +71,6 @@ impl Unreachable {
     fn under_refused_key(reason: String) -> Self {
         Self { is_key_refused: true, ..Self::new(reason) }
     }
-
-    /// For a key that counts as refused, though the store has not said so.
-    pub fn under_failing_key() -> Self {
-        Self::under_refused_key("the store keeps failing to read under it".into())
-    }
 }
 
 /// Calls that are alike in cost and urgency.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::deferral::{BodyId, Holders, Offer};
 use crate::endpoint::Operation;
 use crate::keys::{Access, Grant, KeyId, Tenant};
+use crate::records::BilledKey;
 use crate::reply::Reply;
 use crate::step::Step;
 
@@ -29,6 +30,9 @@ pub(crate) struct Request {
     /// For a request whose body may ask for more: the source of a copy, or the end of `read_only`.
     /// Also for a tenant's request whose reply may name another namespace.
     pub(crate) grant: Option<Arc<Grant>>,
+    /// Set for a write. A router of an earlier build leaves it out, and counts the bytes itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) billed_key: Option<BilledKey>,
     pub(crate) idempotency_key: Option<RequestHash>,
     /// Whether that key is a random UUID.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -72,6 +76,7 @@ impl Request {
             tenant: call.tenant,
             api_key: None,
             grant: None,
+            billed_key: None,
             idempotency_key: None,
             is_key_random: false,
             was_deferred: false,
