@@ -65,8 +65,8 @@ A round is late if its quickest answer took twice the usual time and 250 ms more
   2.5 times what is answered.
 - **One late round was far too little.** On a busy machine the emulator stalled for a second or two, and all six processes cut to
   15 a second. Two in a row were no better. It now takes five, and after a queue that does not recur the rate grows by 40% a round.
-- With 800 callers that never rest, the median delay is 364 ms at a limit of 700, and 884 ms at 180, against 1.1 s and 4.4 s. It swings, up to 3.5 s.
-- A store that turns ten times slower gets 169 reads a second from 300 callers in its first 10 s, and then all 206.
+- With 800 callers that never rest, the median delay is 318 ms at a limit of 700, and 1.1 s at 180, against 1.1 s and 4.4 s by arithmetic. At 180 it swings, to 5 s.
+- A store that turns ten times slower gets 181 reads a second from 300 callers in its first 10 s, and then all 206.
 
 ## Cheap takeovers
 The floor says how far the log goes. Reading 26 slots beyond it under both keys only guarded against a floor that had gone back
@@ -105,7 +105,7 @@ the same cores, and the load is that of the whole machine, which has 32. No answ
 | Five late rounds; fills wait behind queries | 50-107 | 8 | **never** | not run | **57** | 1.17; 1.18 |
 | Fills rank with openings; a queue cuts to 0.8 | 53-108 | 0 | 2 | 5 | 20 | 1.05; 1.14; **1.88** |
 | The same | 68-72 | 7 | 0 | 4 | **24** | 1.06; 1.15; **1.66** |
-| The same | 87-93 | 0 | 6 | **22** | **21** | 1.06; **1.22**; **about 3** |
+| The same | 87-93 | 0 | 6 | **22** | **21** | 1.06; **1.22**; **2.88** |
 
 In the first two, "All" took the test's own proxy, short of CPU, for a queue. In the second, the dip's recovery failed on queries of over
 150 ms while nothing was throttled, and the client itself lagged by 1.5 s. Later runs had priority on their cores.
@@ -118,3 +118,5 @@ and two late rounds are enough only within 15 s of the last queue.
 **What is missed.** The milder answer to a queue costs much during a queueing dip: the cluster asks for 1.7-1.9 times what is served and
 refuses queries for 9 s, where the first build kept them all. The harsh one made a full restart take 46 s. No setting that I tried did both.
 A full restart takes 20-24 s, of which starting and fencing take about 11. [Under a limit](bugs/full_restart_under_a_limit.md) it takes longer.
+Most of that excess was GETs of namespaces, probably probes made before the queue was recognised. So probes now stop after two late rounds, and a queue that
+recurs or keeps growing cuts to 0.55.

@@ -456,8 +456,11 @@ where
         result
     }
 
+    /// Under a limit on the whole store, a run of refusals is bad luck, and no reason to resign.
     fn note_trouble(&self) {
-        if let Some(access) = self.kind.access {
+        if let Some(access) = self.kind.access
+            && !self.link.throttle.is_on(self.host.now())
+        {
             self.link.monitor.lock().note_trouble(access, self.host.now());
         }
     }

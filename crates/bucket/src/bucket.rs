@@ -204,6 +204,11 @@ impl Bucket {
         self.link.throttle.is_on(self.host.now())
     }
 
+    /// Whether the store throttles, or its answers have just become late. A burst of requests would make that worse.
+    pub fn is_congested(&self) -> bool {
+        self.is_throttled() || self.link.throttle.is_late()
+    }
+
     /// Whether the store has just refused or queued a request, and served one in the last few seconds. A read of
     /// the roster that brings nothing then says little of this process's path.
     pub fn is_objecting(&self) -> bool {

@@ -18,6 +18,8 @@ const MIN_RATE: f64 = 15.0;
 const AVERAGED: Duration = Duration::from_millis(500);
 /// Of what the store served. A process that kept all of that would leave none to the others, and no queue would drain.
 const AFTER_CUT: f64 = 0.8;
+/// The same for a queue that has come again, or grows despite a cut.
+const AFTER_DEEP_CUT: f64 = 0.55;
 /// A calm round adds a step, which evens out the processes' rates, and a share, which grows with each such round.
 const STEP: f64 = 1.0;
 const FIRST_GROWTH: f64 = 0.02;
@@ -152,6 +154,11 @@ impl Rate {
         self.queue.is_some()
     }
 
+    /// Whether a queue may be forming, though it is too soon to cut.
+    pub fn is_late(&self) -> bool {
+        self.late_rounds >= LATE_ROUNDS_AGAIN
+    }
+
     pub fn last_answer(&self) -> Instant {
         self.answered.at
     }
@@ -234,7 +241,9 @@ impl Rate {
             return;
         }
         self.queue = Some(Standing { delay, futile_rounds });
-        let rate = if is_draining { f64::MAX } else { self.answered.at(now) * AFTER_CUT };
+        let is_stubborn = self.has_had_queue(now) || before.is_some() && change > *STEADY.end();
+        let share = if is_stubborn { AFTER_DEEP_CUT } else { AFTER_CUT };
+        let rate = if is_draining { f64::MAX } else { self.answered.at(now) * share };
         self.cut(rate.min(self.limit.unwrap_or(rate)), now);
     }
 

@@ -134,6 +134,10 @@ impl Throttle {
         is_recent && now < state.rate.last_answer() + 3 * DOWN_AFTER
     }
 
+    pub fn is_late(&self) -> bool {
+        self.0.lock().rate.is_late()
+    }
+
     pub fn last_objection(&self) -> Instant {
         self.0.lock().last_objection
     }

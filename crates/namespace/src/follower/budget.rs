@@ -42,7 +42,7 @@ impl ProbeBudget {
         let mut paid_at = self.paid_at.lock().await;
         while is_wanted() {
             let now = self.host.now();
-            if !self.bucket.is_throttled()
+            if !self.bucket.is_congested()
                 && let Some(later) = pay(*paid_at, self.interval, self.host.search_delay(), now)
             {
                 *paid_at = later;
