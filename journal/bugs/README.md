@@ -4,62 +4,40 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
+There are 687: 2 open, 4 partly fixed, 24 limit, 643 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
 | [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | partly fixed | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
-| [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
-| [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
-| [refused_twin_is_applied](refused_twin_is_applied.md) | partly fixed | lost data | Behind a proxy, the late twin of a refused change with neither header could be applied |
-| [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
-| [twin_refused_by_key_is_applied](twin_refused_by_key_is_applied.md) | partly fixed | lost data | After a call had ended with a 424, its late first attempt undid a later write |
-| [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
-| [cursor_skips_row](cursor_skips_row.md) | open | wrong answer | A row that `ANN` misses on its page comes on no later one |
-| [deletion_forgets_receipts](deletion_forgets_receipts.md) | partly fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
-| [offset_pages_shift](offset_pages_shift.md) | open | wrong answer | `ANN` pages by `offset` can repeat or skip a row with no write |
-| [old_roster](old_roster.md) | partly fixed | wrong answer | A frozen node that reaches no peer answers from old state if the roster and its floor are both put back |
-| [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
-| [resent_write_is_never_counted](resent_write_is_never_counted.md) | open | wrong answer | A write whose resend alone is answered counts no bytes in the usage |
-| [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries while it reaches no peer |
-| [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
-| [failing_key_version_is_missed](failing_key_version_is_missed.md) | partly fixed | security | A disabled version of a key is missed if its reads hang, and blocks deletion if they get a 5xx |
-| [heirs_second_key_is_no_handover](heirs_second_key_is_no_handover.md) | partly fixed | security | A tenant's old name can reach its heir's rows, if the inheriting entry is deleted before the handover |
-| [purge_is_blind](purge_is_blind.md) | partly fixed | security | A purge is said to be done beside copies that Freshet cannot see |
-| [returned_name_leaves_rows_open](returned_name_leaves_rows_open.md) | partly fixed | security | A tenant that comes back to a prefix which it had handed over gets a 403 once its heir leaves |
-| [fanout_kills_all](fanout_kills_all.md) | open | crash or hang | A query across namespaces that could crash a node would crash them all |
-| [insisting_client_kills](insisting_client_kills.md) | partly fixed | crash or hang | A client that never stops resending a deadly request keeps killing nodes |
-| [late_resend_kills_third](late_resend_kills_third.md) | partly fixed | crash or hang | A deadly request can kill a third node if its first resend comes late |
-| [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
-| [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | open | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
-| [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | open | lost service | A cluster that loses every pulse stops until a process is started |
-| [misled_pair_stops_sound_node](misled_pair_stops_sound_node.md) | open | lost service | Two nodes on a copy of the bucket stop the one that is still on the original |
-| [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
-| [new_keys_refused_after_revoked_deletion](new_keys_refused_after_revoked_deletion.md) | open | lost service | For a day after a deletion under a revoked key, the name refuses new keys that have no count |
-| [old_canary_shuts_sound_namespace](old_canary_shuts_sound_namespace.md) | open | lost service | A canary under a disabled version of a key shuts the key's newer namespaces |
-| [renamed_desk_shuts_out_new_tenants](renamed_desk_shuts_out_new_tenants.md) | open | lost service | After a key that only reads is renamed, new tenants within its prefix get a 403 |
+| [stale_query_during_inquiry](stale_query_during_inquiry.md) | open | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
+| [full_restart_under_a_limit](full_restart_under_a_limit.md) | open | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
-| [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
-| [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
-| [two_losses_after_a_restart](two_losses_after_a_restart.md) | partly fixed | lost service | Two losses just after the survivor has rejoined across a split need an operator |
-| [witness_misses_acquittal](witness_misses_acquittal.md) | partly fixed | lost service | A witness that was away holds a request's old note against it |
-| [woken_router_refuses_new_write](woken_router_refuses_new_write.md) | open | lost service | A router that has just woken from a freeze can refuse a new write with a 503 |
-| [carried_backup_keeps_deleted_rows](carried_backup_keeps_deleted_rows.md) | open | broken promise | A namespace that backups carry forward keeps its deleted rows there |
-| [deleted_rows_still_fill_quota](deleted_rows_still_fill_quota.md) | partly fixed | broken promise | Deleted rows filled a quota, and can still be billed |
-| [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
-| [limits_overshot](limits_overshot.md) | partly fixed | broken promise | Limits on namespaces can be overshot |
-| [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
-| [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
-| [prefix_backup_after_upgrade_stops_keep](prefix_backup_after_upgrade_stops_keep.md) | open | broken promise | If the first backup after an upgrade leaves a namespace out, deleting that can stop its backups |
-| [purge_done_before_late_put](purge_done_before_late_put.md) | partly fixed | broken promise | A PUT that timed out can land after a purge is done |
-| [purges_take_longer](purges_take_longer.md) | open | broken promise | The deadline for purging was lengthened, and gained exceptions |
-| [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
-| [restart_slows_a_query](restart_slows_a_query.md) | open | broken promise | With sponsors, a query now and then takes over 90 ms in a rolling restart |
-| [restarts_stop_sweeps](restarts_stop_sweeps.md) | open | broken promise | Nothing is collected while no node lasts for a grace period |
-| [restore_after_upgrade_stops_backups](restore_after_upgrade_stops_backups.md) | open | broken promise | A restore between an upgrade and the first backup can stop that name's backups |
-| [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | open | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
-| [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
-| [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
+| [reminders_delay_purge](reminders_delay_purge.md) | partly fixed | broken promise | Reminders that a wrong clock had dated held up a purge |
+| [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an older SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
+| [lost_last_entry](lost_last_entry.md) | limit | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
+| [missing_head](missing_head.md) | limit | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
+| [wrong_head](wrong_head.md) | limit | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
+| [old_roster](old_roster.md) | limit | wrong answer | A frozen node answers from old state if the roster and its floor are both put back |
+| [older_objects_name_no_owner](older_objects_name_no_owner.md) | limit | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
+| [upload_outlasts_receipts](upload_outlasts_receipts.md) | limit | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
+| [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | limit | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
+| [narrow_link_ends_lease](narrow_link_ends_lease.md) | limit | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
+| [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | limit | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
+| [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | limit | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
+| [two_losses_after_a_restart](two_losses_after_a_restart.md) | limit | lost service | Two losses just after the survivor has rejoined across a split need an operator |
+| [woken_router_refuses_new_write](woken_router_refuses_new_write.md) | limit | lost service | A router that has just woken from a freeze can refuse a new write with a 503 |
+| [carried_backup_keeps_deleted_rows](carried_backup_keeps_deleted_rows.md) | limit | broken promise | A namespace that backups carry forward keeps its deleted rows there |
+| [followers_need_the_owner](followers_need_the_owner.md) | limit | broken promise | Without their owner, followers read the bucket and cannot answer every query |
+| [limits_overshot](limits_overshot.md) | limit | broken promise | Limits on namespaces can be overshot |
+| [long_queries_are_held](long_queries_are_held.md) | limit | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
+| [pins_move_together](pins_move_together.md) | limit | broken promise | Pins that move to one node pass a key's limit |
+| [purge_done_before_late_put](purge_done_before_late_put.md) | limit | broken promise | A PUT that timed out can land after a purge is done |
+| [purges_take_longer](purges_take_longer.md) | limit | broken promise | The deadline for purging was lengthened, and gained exceptions |
+| [restart_slows_a_query](restart_slows_a_query.md) | limit | broken promise | With sponsors, a query now and then takes over 90 ms in a rolling restart |
+| [restarts_stop_sweeps](restarts_stop_sweeps.md) | limit | broken promise | Nothing is collected while no node lasts for a grace period |
+| [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | limit | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
+| [small_promises_given_up](small_promises_given_up.md) | limit | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
+| [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | limit | broken promise | An orderly stop fails requests if the other nodes are full |
 | [ack_after_rollback](ack_after_rollback.md) | fixed | lost data | An owner went on acknowledging writes after its namespace had been rolled back |
 | [adopt_turns_features_off](adopt_turns_features_off.md) | fixed | lost data | The repair of an old roster turned features off, and so undo |
 | [async_delete_applied_twice](async_delete_applied_twice.md) | fixed | lost data | One deletion by the asynchronous Python SDK took effect twice, and erased acknowledged writes |
@@ -74,7 +52,7 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
 | [condition_of_another_kind](condition_of_another_kind.md) | fixed | lost data | A condition of the wrong kind was ignored |
 | [copy_deletes_our_entries](copy_deletes_our_entries.md) | fixed | lost data | The deleted head and floor of an unadopted copy got our entries collected |
-| [copy_lost_in_upgrade](copy_lost_in_upgrade.md) | fixed | lost data | During an upgrade, deleting the source of a copy could lose both |
+| [copy_lost_in_upgrade](copy_lost_in_upgrade.md) | withdrawn | lost data | During an upgrade, deleting the source of a copy could lose both |
 | [copy_passes_for_lost_namespace](copy_passes_for_lost_namespace.md) | fixed | lost data | A new copy of a template passed for a lost namespace |
 | [damaged_catalog_drops_namespaces](damaged_catalog_drops_namespaces.md) | fixed | lost data | After one damaged catalog, a partial backup destroyed the other namespaces' backups |
 | [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
@@ -94,7 +72,7 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [failed_restore_pins_old_backup](failed_restore_pins_old_backup.md) | fixed | lost data | A restore that had failed made a later one bring back an old backup |
 | [failed_sync_passes_for_success](failed_sync_passes_for_success.md) | fixed | lost data | A backup succeeded though every sync of a folder had failed |
 | [fast_clock_revives_token](fast_clock_revives_token.md) | fixed | lost data | A deferred deletion took a second namespace, if its issuer's clock was fast |
-| [feature_is_on_before_nodes_know](feature_is_on_before_nodes_know.md) | fixed | lost data | A deletion just after `format-6` was turned on could not be undone |
+| [feature_is_on_before_nodes_know](feature_is_on_before_nodes_know.md) | withdrawn | lost data | A deletion just after `format-6` was turned on could not be undone |
 | [folder_is_not_synced](folder_is_not_synced.md) | fixed | lost data | A backup or an erasure in a folder reported success before it was durable |
 | [folder_lock_on_nfs](folder_lock_on_nfs.md) | fixed | lost data | On NFS, a folder's conditional writes excluded only one machine's commands |
 | [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
@@ -139,6 +117,7 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [purge_ends_undelete](purge_ends_undelete.md) | fixed | lost data | A deletion during a purge could not be undone |
 | [quiet_owner_forgives_rollback](quiet_owner_forgives_rollback.md) | fixed | lost data | An owner that found its log and its floor rolled back left no sign of that |
 | [quoted_cell_becomes_null](quoted_cell_becomes_null.md) | fixed | lost data | A quoted empty string in CSV became null |
+| [refused_twin_is_applied](refused_twin_is_applied.md) | fixed | lost data | Behind a proxy, the late twin of a refused change with neither header could be applied |
 | [removal_by_hand_destroys_hold](removal_by_hand_destroys_hold.md) | fixed | lost data | The manual's removal by hand destroyed a legal hold |
 | [repeated_schema_change_is_lost](repeated_schema_change_is_lost.md) | fixed | lost data | A change of the schema got a 200 and did nothing, if it had lately been refused |
 | [replaced_node_drops_usage](replaced_node_drops_usage.md) | fixed | lost data | A replaced node dropped its usage |
@@ -167,13 +146,15 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [stopped_export_passes_for_whole](stopped_export_passes_for_whole.md) | fixed | lost data | An export that was interrupted imported as if it were whole |
 | [successor_keeps_no_past](successor_keeps_no_past.md) | fixed | lost data | After a deletion during a purge, the next namespace of that name kept no past |
 | [sweep_aborts_restore](sweep_aborts_restore.md) | fixed | lost data | A sweep aborted a running restore's uploads |
+| [transport_copies_deletion](transport_copies_deletion.md) | fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
 | [tsv_quotes_still_swallow_rows](tsv_quotes_still_swallow_rows.md) | fixed | lost data | Quotation marks made one row of several, in three more kinds of file |
 | [tsv_quotes_swallow_rows](tsv_quotes_swallow_rows.md) | fixed | lost data | Quotation marks in a TSV file swallowed rows |
 | [tsv_with_commas](tsv_with_commas.md) | fixed | lost data | A `.tsv` file with commas was imported as one column |
+| [twin_refused_by_key_is_applied](twin_refused_by_key_is_applied.md) | fixed | lost data | After a call had ended with a 424, its late first attempt undid a later write |
 | [unconfirmed_answers](unconfirmed_answers.md) | fixed | lost data | Four kinds of answer acknowledged a change that had not been confirmed |
 | [undeleted_drill_passes_for_original](undeleted_drill_passes_for_original.md) | fixed | lost data | An undeletion made a drill's cluster pass for the original |
 | [upgrade_applies_runtime_copy](upgrade_applies_runtime_copy.md) | fixed | lost data | In an upgrade, a new node applied Bun's copy of a write that an old node had applied |
-| [upgraded_node_passes_row_delete_to_old_owner](upgraded_node_passes_row_delete_to_old_owner.md) | fixed | lost data | During an upgrade, a DELETE that named rows still deleted the namespace |
+| [upgraded_node_passes_row_delete_to_old_owner](upgraded_node_passes_row_delete_to_old_owner.md) | withdrawn | lost data | During an upgrade, a DELETE that named rows still deleted the namespace |
 | [write_ignores_query_string](write_ignores_query_string.md) | fixed | lost data | A write ignored its query string |
 | [wrong_clock_misdates_backup](wrong_clock_misdates_backup.md) | fixed | lost data | A wrong clock misdated a backup |
 | [absent_after_undelete](absent_after_undelete.md) | fixed | wrong answer | `as_of` said that a namespace had been deleted, at a time when it had been brought back |
@@ -195,12 +176,14 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [creation_stamp_moves](creation_stamp_moves.md) | fixed | wrong answer | A takeover just after a creation moved `created_at`, and `as_of` refused the first state |
 | [csv_list_of_codes_becomes_floats](csv_list_of_codes_becomes_floats.md) | fixed | wrong answer | DuckDB's list of strings `[1.10, 3.20]` was imported as floats |
 | [csv_list_of_codes_still_changes](csv_list_of_codes_still_changes.md) | fixed | wrong answer | A CSV list of codes such as `[008.45]` or `[12E3]` became floats |
+| [cursor_skips_row](cursor_skips_row.md) | fixed | wrong answer | A row that `ANN` misses on its page comes on no later one |
 | [curve_hides_overflow](curve_hides_overflow.md) | fixed | wrong answer | An overflow under `Saturate` or `Decay` gave a wrong score with a 200 |
 | [damaged_seal_lists_a_name](damaged_seal_lists_a_name.md) | fixed | wrong answer | A damaged seal made the list call show a namespace that never existed |
 | [datetime_in_filter](datetime_in_filter.md) | refuted | wrong answer | A time in a filter is cut to milliseconds, so `Lt` of `00:00:00.0005` leaves out a row at `00:00:00` |
 | [deadline_omits_log](deadline_omits_log.md) | fixed | wrong answer | A purge's `deadline` was null while the log held a deleted row |
 | [decay_of_null](decay_of_null.md) | fixed | wrong answer | Under `Decay` of a sum or a maximum, a row that lacked the attribute came first |
 | [deleted_at_survives_a_rollback](deleted_at_survives_a_rollback.md) | fixed | wrong answer | After a rollback, `deleted_at` was that of an earlier deletion |
+| [deletion_forgets_receipts](deletion_forgets_receipts.md) | fixed | wrong answer | A resend brought back a namespace that was deleted while it was damaged or set aside |
 | [delta_folder_brings_back_deleted_rows](delta_folder_brings_back_deleted_rows.md) | fixed | wrong answer | A Delta table's deleted rows were imported |
 | [dropped_description](dropped_description.md) | fixed | wrong answer | After a small node had deleted a namespace, a resent update was answered with the schema of the next one |
 | [export_spans_a_restore](export_spans_a_restore.md) | fixed | wrong answer | An export, or a resumed import, did not notice a restore |
@@ -257,6 +240,7 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [negative_overflow_shifts_page](negative_overflow_shifts_page.md) | fixed | wrong answer | A negative overflow beside a small part shifted every later page |
 | [new_copy_gets_abandoned_snapshot](new_copy_gets_abandoned_snapshot.md) | fixed | wrong answer | A new copy got the snapshot of an abandoned one |
 | [not_of_no_tokens](not_of_no_tokens.md) | fixed | wrong answer | `Not` of a text with no tokens left nothing out |
+| [offset_pages_shift](offset_pages_shift.md) | fixed | wrong answer | `ANN` pages by `offset` can repeat or skip a row with no write |
 | [old_sdk_is_told_not_found](old_sdk_is_told_not_found.md) | fixed | wrong answer | A 404 for a path made a live namespace seem absent |
 | [one_restore_undoes_a_deletion](one_restore_undoes_a_deletion.md) | fixed | wrong answer | One restore brought a namespace back again after its deletion |
 | [other_receipts](other_receipts.md) | fixed | wrong answer | Receipts were accepted under another object's name, so a keyed write was applied twice |
@@ -281,7 +265,8 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [refused_copy_revives_source](refused_copy_revives_source.md) | fixed | wrong answer | After a refused copy, another one got the rows of a deleted source |
 | [resend_after_lost_reply](resend_after_lost_reply.md) | fixed | wrong answer | One lost reply let an official SDK's resend bring a deleted row back |
 | [resend_over_quota](resend_over_quota.md) | fixed | wrong answer | The resend of an applied write got a 403 at its key's quota, which says that nothing was applied |
-| [restore_hides_branch_from_prefix](restore_hides_branch_from_prefix.md) | fixed | wrong answer | Before `format-7`, a restore made a written branch pass for a hold |
+| [resent_write_is_never_counted](resent_write_is_never_counted.md) | fixed | wrong answer | A write whose resend alone is answered counts no bytes in the usage |
+| [restore_hides_branch_from_prefix](restore_hides_branch_from_prefix.md) | withdrawn | wrong answer | Before `format-7`, a restore made a written branch pass for a hold |
 | [restore_passes_over_changed_copy](restore_passes_over_changed_copy.md) | fixed | wrong answer | A restore over a changed copy restored nothing, and exited with 0 |
 | [restored_hold_is_searched](restored_hold_is_searched.md) | fixed | wrong answer | A search by prefix showed the rows of a restored hold |
 | [restored_namespace_is_not_listed](restored_namespace_is_not_listed.md) | fixed | wrong answer | Listings left out a restored namespace |
@@ -310,7 +295,7 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
 | [sum_loses_small_values](sum_loses_small_values.md) | fixed | wrong answer | A sum of floats lost its small values if larger ones of two sizes cancelled |
 | [sum_stops_at_greatest](sum_stops_at_greatest.md) | fixed | wrong answer | A sum or a score that overflowed was shown as the greatest float |
-| [times_are_cut](times_are_cut.md) | fixed | wrong answer | Times were cut in filters, so a delete took a row outside its bound |
+| [times_are_cut](times_are_cut.md) | refuted | wrong answer | Times were cut in filters, so a delete took a row outside its bound |
 | [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
 | [true_resets_text_options](true_resets_text_options.md) | fixed | wrong answer | `"full_text_search": true` reset an attribute's options |
 | [ts_copy_denies_its_source](ts_copy_denies_its_source.md) | fixed | wrong answer | After a client hangs up during a copy's swap, a later copy can get a 404 for a source that exists |
@@ -338,9 +323,11 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [empty_array](empty_array.md) | fixed | security | An empty array became null if it was the first value of its attribute |
 | [erase_misses_folders](erase_misses_folders.md) | fixed | security | `backups erase` left rows on a store that lists folder by folder |
 | [failed_log_line_kills_its_task](failed_log_line_kills_its_task.md) | fixed | security | A log that failed ended vital loops, and one that stalled hung the node |
+| [failing_key_version_is_missed](failing_key_version_is_missed.md) | fixed | security | A disabled version of a key is missed if its reads hang, and blocks deletion if they get a 5xx |
 | [first_write_drops_key](first_write_drops_key.md) | fixed | security | A first write with a customer's key and no rows threw the key away |
 | [gap_revives_revoked_key](gap_revives_revoked_key.md) | fixed | security | A gap in the key file gave a revoked key the next entry's rights |
 | [groups_return_rows_unaudited](groups_return_rows_unaudited.md) | fixed | security | Groups and the recall call returned rows that were not logged |
+| [heirs_second_key_is_no_handover](heirs_second_key_is_no_handover.md) | fixed | security | A tenant's old name can reach its heir's rows, if the inheriting entry is deleted before the handover |
 | [key_file_fails_open](key_file_fails_open.md) | fixed | security | One syntax error in the key file kept every revoked key working |
 | [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |
 | [lone_revoked_reader_opens_prefix](lone_revoked_reader_opens_prefix.md) | fixed | security | A reader's revoked entry opened a departed tenant's prefix |
@@ -351,12 +338,14 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [prefix_opens_at_restart](prefix_opens_at_restart.md) | fixed | security | A restart let `acme-` read `acme-labs-` |
 | [prefix_search_reads_holds](prefix_search_reads_holds.md) | fixed | security | A search by prefix showed the rows of legal holds |
 | [prefix_still_reads_some_holds](prefix_still_reads_some_holds.md) | fixed | security | A search by prefix still showed the rows of some holds |
+| [purge_is_blind](purge_is_blind.md) | fixed | security | A purge is said to be done beside copies that Freshet cannot see |
 | [reader_keeps_departed_prefix_open](reader_keeps_departed_prefix_open.md) | fixed | security | A read key kept a departed tenant's prefix open to newcomers |
 | [refusal_is_stored_without_key](refusal_is_stored_without_key.md) | fixed | security | A refused first write's value was stored without the customer's key |
 | [rename_opens_inner_tenant](rename_opens_inner_tenant.md) | fixed | security | Handing a prefix over opened other tenants, and some passed unasked |
 | [renamed_reader_opens_departed_prefix](renamed_reader_opens_departed_prefix.md) | fixed | security | A read key with `inherits` opened a departed tenant's prefix |
 | [resumed_restore_ignores_rekey](resumed_restore_ignores_rekey.md) | fixed | security | A resumed restore succeeded, with a namespace under the old key |
 | [resumed_restore_keeps_old_key](resumed_restore_keeps_old_key.md) | fixed | security | A resumed restore left segments under the old key |
+| [returned_name_leaves_rows_open](returned_name_leaves_rows_open.md) | fixed | security | A tenant that comes back to a prefix which it had handed over gets a 403 once its heir leaves |
 | [returning_tenant_gets_heirs_rows](returning_tenant_gets_heirs_rows.md) | fixed | security | A prefix's earlier tenant, or its heir, got a later tenant's rows |
 | [revocation_is_missed](revocation_is_missed.md) | fixed | security | A revocation in other words was taken for an outage |
 | [revoked_key](revoked_key.md) | fixed | security | A revoked key could read and delete for two hours, by sending its body slowly |
@@ -382,7 +371,8 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [dev_overcommits_memory](dev_overcommits_memory.md) | fixed | crash or hang | Each node of `freshet dev` took all of the machine's memory for its own limit |
 | [distinct_words_outgrow_a_fold](distinct_words_outgrow_a_fold.md) | fixed | crash or hang | A write of words that never repeat killed the indexer that folded it |
 | [errors_quote_long_strings](errors_quote_long_strings.md) | fixed | crash or hang | The error about a long string took twelve times its size, and killed a node |
-| [evicted_witnesses_forget](evicted_witnesses_forget.md) | fixed | crash or hang | A deadly request killed a third node if its witnesses had been evicted |
+| [evicted_witnesses_forget](evicted_witnesses_forget.md) | withdrawn | crash or hang | A deadly request killed a third node if its witnesses had been evicted |
+| [fanout_kills_all](fanout_kills_all.md) | withdrawn | crash or hang | A query across namespaces that could crash a node would crash them all |
 | [filter_sets_fill_memory](filter_sets_fill_memory.md) | fixed | crash or hang | A filter of many parts killed a node, with a set of rows for each part |
 | [first_write_never_set_aside](first_write_never_set_aside.md) | fixed | crash or hang | A namespace whose first write killed nodes was never set aside, and could not be deleted |
 | [forwarded_crowd_fills_memory](forwarded_crowd_fills_memory.md) | fixed | crash or hang | Thousands of small writes that other nodes passed on killed their owner |
@@ -390,9 +380,11 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [greedy_query](greedy_query.md) | fixed | crash or hang | One query of about 100 bytes from a read-only key killed a node |
 | [highlights_copy_the_score](highlights_copy_the_score.md) | fixed | crash or hang | Each highlight copied its query's score, and one query killed a node |
 | [inherited_receipts_fill_memory](inherited_receipts_fill_memory.md) | fixed | crash or hang | Inherited receipts took a node past its memory |
+| [insisting_client_kills](insisting_client_kills.md) | withdrawn | crash or hang | A client that never stops resending a deadly request keeps killing nodes |
 | [job_outgrows_a_late_indexer](job_outgrows_a_late_indexer.md) | fixed | crash or hang | A merge that was planned before a small indexer joined took all of that indexer's memory |
 | [large_segment_never_reaches_folder](large_segment_never_reaches_folder.md) | fixed | crash or hang | On a slow disk, a large segment was begun again for ever |
 | [lasting_memory](lasting_memory.md) | fixed | crash or hang | Memory that nobody was charged for killed nodes, or shut other tenants out |
+| [late_resend_kills_third](late_resend_kills_third.md) | withdrawn | crash or hang | A deadly request can kill a third node if its first resend comes late |
 | [long_strings_fill_memory](long_strings_fill_memory.md) | fixed | crash or hang | Long strings that begin alike made a namespace too large to open |
 | [memory_watch_ends_unseen](memory_watch_ends_unseen.md) | fixed | crash or hang | A node that was once out of file descriptors never watched its memory again |
 | [old_directories_fill_memory](old_directories_fill_memory.md) | fixed | crash or hang | Long strings that an earlier build had indexed still killed small nodes and indexers |
@@ -409,9 +401,9 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [selected_ids_fill_memory](selected_ids_fill_memory.md) | fixed | crash or hang | A delete by filter that matched millions of rows killed a node |
 | [small_nodes_pass_their_limit](small_nodes_pass_their_limit.md) | fixed | crash or hang | Nodes of 256 and 512 MiB passed their limit, even in ordinary use |
 | [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |
-| [small_write_cleared_early](small_write_cleared_early.md) | fixed | crash or hang | A small write was cleared of suspicion before it was sent, and its resends killed five nodes |
+| [small_write_cleared_early](small_write_cleared_early.md) | withdrawn | crash or hang | A small write was cleared of suspicion before it was sent, and its resends killed five nodes |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
-| [third_node_after_an_excuse](third_node_after_an_excuse.md) | fixed | crash or hang | Two fixes excused a death that a request had caused, and it killed a third node |
+| [third_node_after_an_excuse](third_node_after_an_excuse.md) | withdrawn | crash or hang | Two fixes excused a death that a request had caused, and it killed a third node |
 | [ties_fill_memory](ties_fill_memory.md) | fixed | crash or hang | One query for ten rows killed a node, if millions tied for the last place |
 | [two_deadly_jobs](two_deadly_jobs.md) | fixed | crash or hang | Two jobs that killed indexers were never set aside for long |
 | [uncharged_lists_add_up](uncharged_lists_add_up.md) | fixed | crash or hang | Orders over many segments, and long shortlists, kept lists that nothing counted |
@@ -465,6 +457,7 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [indexer_witness_blocks_failover](indexer_witness_blocks_failover.md) | fixed | lost service | When only an indexer bridged a partition, nobody was evicted and nothing was relayed |
 | [indexers_evict_all_nodes](indexers_evict_all_nodes.md) | fixed | lost service | Indexers that could not reach the nodes evicted them all, again and again |
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | fixed | lost service | Receipts that a node inherits can shut other keys out |
+| [innocent_resend_refused](innocent_resend_refused.md) | fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [jitter_cuts_reads_off](jitter_cuts_reads_off.md) | fixed | lost service | A bucket whose delay varied was taken for a narrow link |
 | [joint_schemas_fill_memory](joint_schemas_fill_memory.md) | fixed | lost service | Queries across many schemas outgrew a node's memory |
 | [key_takes_impossible_prefix](key_takes_impossible_prefix.md) | fixed | lost service | `freshet key` made a key that reached nothing |
@@ -479,23 +472,27 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [listing_takes_too_long](listing_takes_too_long.md) | fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [listing_waits_for_floor_writes](listing_waits_for_floor_writes.md) | fixed | lost service | A listing failed while the bucket refused writes |
 | [listings_fill_memory](listings_fill_memory.md) | fixed | lost service | Listings took a node to twice its memory |
-| [loan_origin_stops_older_build](loan_origin_stops_older_build.md) | fixed | lost service | A legal hold made during an upgrade left its source unreadable to the older build |
+| [loan_origin_stops_older_build](loan_origin_stops_older_build.md) | withdrawn | lost service | A legal hold made during an upgrade left its source unreadable to the older build |
 | [lone_survivor_blames_itself](lone_survivor_blames_itself.md) | fixed | lost service | The last of three processes took writes only after 6.5 s |
 | [long_cold_query](long_cold_query.md) | fixed | lost service | An idle node never answered a query that needed over 12 seconds of reading |
 | [long_copy_outlasts_its_token](long_copy_outlasts_its_token.md) | fixed | lost service | An SDK's copy that ran for over four minutes ended as "outcome unknown" |
 | [long_prefix](long_prefix.md) | fixed | lost service | A read-only key stopped other tenants' listings and copies with a long prefix |
 | [long_scores_refused](long_scores_refused.md) | fixed | lost service | A ranking of eight million rows by times in nanoseconds got a 413 on a node of 1 GiB |
 | [long_shortlists_read_many_times](long_shortlists_read_many_times.md) | fixed | lost service | A cold search with a long shortlist read its segments many times over, and a deep one could outgrow a small node |
+| [lost_pulses_stop_the_cluster](lost_pulses_stop_the_cluster.md) | fixed | lost service | A cluster that loses every pulse stops until a process is started |
 | [lost_receipts](lost_receipts.md) | fixed | lost service | Lost receipts outlasted the deletion that is meant to repair a namespace |
 | [lost_roster](lost_roster.md) | fixed | lost service | With the roster lost or damaged, no command could reach the data again |
 | [misled_node_stops_sound_ones](misled_node_stops_sound_ones.md) | fixed | lost service | After an outage, one node on a copy of the bucket stopped the sound ones for good |
+| [misled_pair_stops_sound_node](misled_pair_stops_sound_node.md) | fixed | lost service | Two nodes on a copy of the bucket stop the one that is still on the original |
 | [misread_entry_rules_out_head](misread_entry_rules_out_head.md) | fixed | lost service | One reply with another cluster's entry made a sound namespace answer 500 until it was repaired |
 | [misread_listing_rules_out_head](misread_listing_rules_out_head.md) | fixed | lost service | One flipped bit in a listing made a sound namespace answer 500 for good |
 | [misread_seal](misread_seal.md) | fixed | lost service | One bad read of a seal made a sound namespace answer 500 for ever |
 | [modest_keys_fill_the_node](modest_keys_fill_the_node.md) | fixed | lost service | Many keys with small backlogs made a node short of memory |
 | [narrow_link_backs_up_nothing](narrow_link_backs_up_nothing.md) | fixed | lost service | Over a narrow link a backup stored nothing, or lost its lock |
+| [new_keys_refused_after_revoked_deletion](new_keys_refused_after_revoked_deletion.md) | refuted | lost service | For a day after a deletion under a revoked key, the name refuses new keys that have no count |
 | [newer_backup_derails_resumed_restore](newer_backup_derails_resumed_restore.md) | fixed | lost service | A killed restore could not be finished once another backup had run |
 | [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |
+| [old_canary_shuts_sound_namespace](old_canary_shuts_sound_namespace.md) | fixed | lost service | A canary under a disabled version of a key shuts the key's newer namespaces |
 | [one_key_takes_every_connection](one_key_takes_every_connection.md) | fixed | lost service | One key's uploads stalled another's new connections |
 | [one_row_per_title_times_out](one_row_per_title_times_out.md) | fixed | lost service | A limit for each value of a text timed out |
 | [openings_stop_other_tenants](openings_stop_other_tenants.md) | fixed | lost service | One tenant's queries of missing names held up another's writes |
@@ -527,6 +524,7 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [rejoins_without_its_pulse](rejoins_without_its_pulse.md) | fixed | lost service | After every pulse was lost, nodes rejoined too soon and were evicted again |
 | [released_before_its_fold](released_before_its_fold.md) | fixed | lost service | Beyond `--max-open-namespaces`, some namespaces were never indexed |
 | [reload_fails_for_a_day](reload_fails_for_a_day.md) | fixed | lost service | An SDK that loaded the same rows again within a day got a final error after each 429 |
+| [renamed_desk_shuts_out_new_tenants](renamed_desk_shuts_out_new_tenants.md) | fixed | lost service | After a key that only reads is renamed, new tenants within its prefix get a 403 |
 | [reopened_spread_becomes_one_segment](reopened_spread_becomes_one_segment.md) | fixed | lost service | An idle spread namespace was merged into one segment |
 | [repeated_pauses_starve_queries](repeated_pauses_starve_queries.md) | fixed | lost service | A node that was paused again and again answered no query |
 | [requests_set_a_backlog_aside](requests_set_a_backlog_aside.md) | fixed | lost service | A sound namespace was set aside because requests held its new owner's memory |
@@ -575,6 +573,7 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [verify_excuses_old_head](verify_excuses_old_head.md) | fixed | lost service | `verify` found no damage in a head that had gone back |
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
 | [wide_rows_outlast_their_job](wide_rows_outlast_their_job.md) | fixed | lost service | Indexing wide rows took the square of their width, so that a fold could run out of time |
+| [witness_misses_acquittal](witness_misses_acquittal.md) | fixed | lost service | A witness that was away holds a request's old note against it |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [abandoned_fanout_names_nothing](abandoned_fanout_names_nothing.md) | fixed | broken promise | An abandoned query across namespaces was logged without their names |
 | [abandoned_snapshot_delays_purge](abandoned_snapshot_delays_purge.md) | fixed | broken promise | An abandoned query across namespaces kept deleted rows on a cache disk past their deadline |
@@ -591,6 +590,7 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [damaged_image_stops_erasure](damaged_image_stops_erasure.md) | fixed | broken promise | A damaged image of `docs.versions` stopped an erasure |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
+| [deleted_rows_still_fill_quota](deleted_rows_still_fill_quota.md) | fixed | broken promise | Deleted rows filled a quota, and can still be billed |
 | [deposed_claimant_raises_alert](deposed_claimant_raises_alert.md) | fixed | broken promise | A node that is deposed while it opens a namespace can report it as damaged |
 | [digests_pile_up](digests_pile_up.md) | fixed | broken promise | Every brief namespace left an object under `digests/` for a day |
 | [dropped_partition_column_stays_in_schema](dropped_partition_column_stays_in_schema.md) | fixed | broken promise | A dropped column stayed in the schema if both a folder and a file had it |
@@ -641,6 +641,7 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [outage_waits_for_a_change](outage_waits_for_a_change.md) | fixed | broken promise | In an outage of the bucket, reads waited 10 s for a change that was under way when it began |
 | [outage_waits_for_a_peer](outage_waits_for_a_peer.md) | fixed | broken promise | In an outage of the bucket, requests waited for seconds if their owner was silent too |
 | [pins_pass_their_limit](pins_pass_their_limit.md) | fixed | broken promise | Pins that came together all passed a key's limit |
+| [prefix_backup_after_upgrade_stops_keep](prefix_backup_after_upgrade_stops_keep.md) | fixed | broken promise | If the first backup after an upgrade leaves a namespace out, deleting that can stop its backups |
 | [probe_slowed_by_a_gap](probe_slowed_by_a_gap.md) | fixed | broken promise | A follower's probe took four or more round trips beside a gap between entries in flight |
 | [probes_stay](probes_stay.md) | fixed | broken promise | A killed process left an object under `probes/` for good |
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
@@ -659,6 +660,7 @@ There are 685: 24 open, 28 partly fixed, 632 fixed, 1 refuted.
 | [removed_hold_blocks_erasure](removed_hold_blocks_erasure.md) | fixed | broken promise | After a hold was removed by hand, its source's purge never ended |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
 | [restart_ends_wait_for_restores_put](restart_ends_wait_for_restores_put.md) | fixed | broken promise | A restart in good order ended a purge's wait for a killed restore's PUT |
+| [restore_after_upgrade_stops_backups](restore_after_upgrade_stops_backups.md) | fixed | broken promise | A restore between an upgrade and the first backup can stop that name's backups |
 | [restores_late_put_outlives_purge](restores_late_put_outlives_purge.md) | fixed | broken promise | A purge gave a restore's late PUT no time to land, if that restore had been finished |
 | [restores_resent_put_outlives_purge](restores_resent_put_outlives_purge.md) | fixed | broken promise | A purge gave no time to a PUT that a restore had sent again |
 | [revoked_hold_cannot_be_lifted](revoked_hold_cannot_be_lifted.md) | fixed | broken promise | A legal hold could not be lifted once its key was revoked |
