@@ -106,6 +106,7 @@ the same cores, and the load is that of the whole machine, which has 32. No answ
 | Fills rank with openings; a queue cuts to 0.8 | 53-108 | 0 | 2 | 5 | 20 | 1.05; 1.14; **1.88** |
 | The same | 68-72 | 7 | 0 | 4 | **24** | 1.06; 1.15; **1.66** |
 | The same | 87-93 | 0 | 6 | **22** | **21** | 1.06; **1.22**; **2.88** |
+| **Probes stop as a queue forms; a deeper cut if it stays** | 44-50 | 0 | 0 | 2 | not run | 1.06; 1.16; 1.20 |
 
 In the first two, "All" took the test's own proxy, short of CPU, for a queue. In the second, the dip's recovery failed on queries of over
 150 ms while nothing was throttled, and the client itself lagged by 1.5 s. Later runs had priority on their cores.
@@ -115,8 +116,10 @@ queries read their records from the bucket meanwhile, 600 a second, and that kep
 now rank with openings. It also showed that, under a limit, each two late rounds of noise cut the rate to 0.44. A queue now cuts to 0.8,
 and two late rounds are enough only within 15 s of the last queue.
 
-**What is missed.** The milder answer to a queue costs much during a queueing dip: the cluster asks for 1.7-1.9 times what is served and
-refuses queries for 9 s, where the first build kept them all. The harsh one made a full restart take 46 s. No setting that I tried did both.
-A full restart takes 20-24 s, of which starting and fencing take about 11. [Under a limit](bugs/full_restart_under_a_limit.md) it takes longer.
+The milder answer to a queue cost much during a queueing dip: the cluster asked for 1.7-2.9 times what was served, and in one run
+refused queries for 9 s, where the first build kept them all.
 Most of that excess was GETs of namespaces, probably probes made before the queue was recognised. So probes now stop after two late rounds, and a queue that
-recurs or keeps growing cuts to 0.55.
+recurs or keeps growing cuts to 0.55. That build has had one run.
+
+**What is missed.** A full restart takes 20-24 s, of which starting and fencing take about 11.
+[Under a limit](bugs/full_restart_under_a_limit.md) it takes longer.

@@ -7,7 +7,7 @@
 
 ## How it showed
 
-150 namespaces made 166 requests a second, and the bucket served twice that. Service was whole 30 s after the restart.
+150 namespaces made 166 requests a second, and the bucket served twice that. Service was whole 30-32 s after the restart.
 
 ## Cause
 

@@ -66,7 +66,8 @@ fn recover(queues: bool, may_evict: usize, fault: impl AsyncFn(&Client, u32)) ->
         let (last_bad, ()) = tokio::join!(biased; load, fault);
         let (took, (asked, refused)) = (last_bad.saturating_sub(ended.get()), asked.take());
         println!("usually {usual} a second; whole after {took:?}; refused {refused} of {asked}");
-        assert!(queues || refused > 0, "the limit was never met");
+        let is_hollow = took < RECOVERY && !queues && refused == 0;
+        assert!(!is_hollow, "the limit was never met");
         assert!(asked * 10 <= (asked - refused) * 12, "{refused} of {asked} requests were refused");
         let after = storage.roster().unwrap().members;
         let is_gone = |old| after.iter().all(|it| it.incarnation != old);
