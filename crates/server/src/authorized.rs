@@ -9,8 +9,7 @@ use http::request::Parts as Head;
 use crate::deferral::Token;
 use crate::endpoint::{Endpoint, Operation};
 use crate::forward::Request;
-use crate::keys::{Grant, Tenant};
-use crate::records::BilledKey;
+use crate::keys::{BilledKey, Grant, Tenant};
 use crate::{gzip, identity};
 
 pub(crate) struct Authorized {

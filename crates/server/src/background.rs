@@ -17,9 +17,10 @@ use freshet_storage::receipts::RequestHash;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::deferral::{Deferrals, MAX_CARRIED_BYTES, Token, finished};
+use crate::deferral::{Deferrals, Token, finished};
 use crate::forward::Request;
 use crate::gzip;
+use crate::holders::MAX_CARRIED_BYTES;
 use crate::records::LateRecord;
 use crate::reply::Reply;
 use crate::routing::{Arrival, Router};

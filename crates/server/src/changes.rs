@@ -9,8 +9,9 @@ use freshet_storage::errors::unavailable;
 use http::request::Parts as Head;
 
 use crate::authorized::Authorized;
-use crate::deferral::{Deferrals, MAX_CARRIED_BYTES, Token, finished};
+use crate::deferral::{Deferrals, Token, finished};
 use crate::forward::Request;
+use crate::holders::MAX_CARRIED_BYTES;
 use crate::identity;
 use crate::keys::quotas::Usage;
 use crate::reply::{Reply, Resend};
@@ -84,7 +85,7 @@ impl Changes<'_> {
         let mut holders = None;
         if self.deferrals.are_all_upgraded() {
             let owner = self.router.likely_owner(&request.name);
-            holders = self.router.owner.prepare_to_defer(request, owner).await?;
+            holders = self.router.owner.bodies.prepare_to_defer(request, owner).await?;
         }
         Ok(self.deferrals.accept(request, head, holders))
     }
@@ -101,7 +102,7 @@ impl Changes<'_> {
         // An owner without `format-8` must be sent the body.
         if let Some(holders) = request.held.take_if(|_| !self.deferrals.are_all_upgraded()) {
             let deadline = arrival.received + WAIT_FOR_ROOM;
-            match owner.collect_body(request.tenant, *holders, deadline).await {
+            match owner.bodies.collect_body(request.tenant, *holders, deadline).await {
                 Ok(Some(body)) => request.body = body,
                 missing => return missing.err().unwrap_or(Error::BodyLost).into(),
             }

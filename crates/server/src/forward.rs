@@ -10,10 +10,9 @@ use freshet_namespace::{Failure, PartCall, Probes, QueryText};
 use freshet_storage::receipts::RequestHash;
 use serde::{Deserialize, Serialize};
 
-use crate::deferral::{BodyId, Holders, Offer};
 use crate::endpoint::Operation;
-use crate::keys::{Access, Grant, KeyId, Tenant};
-use crate::records::BilledKey;
+use crate::holders::{BodyId, Holders, Offer};
+use crate::keys::{Access, BilledKey, Grant, KeyId, Tenant};
 use crate::reply::Reply;
 use crate::step::Step;
 

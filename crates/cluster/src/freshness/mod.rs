@@ -23,6 +23,7 @@ pub(crate) mod fencing;
 pub(crate) mod operator;
 mod roll_call;
 pub(crate) mod schedule;
+pub(crate) mod settings;
 mod tally;
 #[cfg(test)]
 mod tests;

@@ -14,7 +14,7 @@ use freshet_format::{DecodeError, Feature, Unsupported, envelope};
 use freshet_host::Host;
 use futures::future::join_all;
 
-use super::locality::{self, Verdict};
+use super::first_contact::{self, Verdict};
 use super::{pulse, roster_floor};
 use crate::{ROSTER_KEY, Roster, RosterVersion, Secret, Transport};
 
@@ -111,7 +111,7 @@ async fn check_not_in_use(
     let token = host.random();
     bucket.put(&pulse::key(token), pulse::body(0)).await?;
     let questions = copied.members.iter().map(|member| {
-        host.timeout(MAX_WAIT, locality::ask(transport, (member, &copied.secret), token, None))
+        host.timeout(MAX_WAIT, first_contact::ask(transport, (member, &copied.secret), token, None))
     });
     let verdicts = join_all(questions).await;
     pulse::delete(host, bucket, token).await;

@@ -13,39 +13,15 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use super::messages::{Reply, Request};
+use super::messages::Reply;
 use super::pulse;
 use super::state::Shared;
-use crate::{CallError, Incarnation, JoinError, Member, Secret, Service, Transport, Wire};
+use crate::{Incarnation, JoinError};
 
 /// How many members a starting process asks at once. One answer is enough.
 const MAX_ASKED: usize = 3;
 /// If none answers in this time the process starts anyway: they may all be dead.
 const MAX_WAIT: Duration = Duration::from_secs(2);
-
-/// What a member says of the store on which it was asked to find a pulse.
-pub(super) enum Verdict {
-    /// It knows that these members share the store too.
-    SameStore {
-        confirmed: Vec<Incarnation>,
-    },
-    OtherStore,
-}
-
-/// Asks `member` to find the pulse of the process `first_token`, which it may know as `me`.
-pub(super) async fn ask(
-    transport: &dyn Transport,
-    (member, secret): (&Member, &Secret),
-    first_token: u64,
-    me: Option<Incarnation>,
-) -> Result<Verdict, CallError> {
-    let request = Request::ReadPulse { first_token, me }.encode();
-    match Reply::decode(&transport.call(member, secret, Service::Cluster, request).await?) {
-        Ok(Reply::PulseFound { confirmed }) => Ok(Verdict::SameStore { confirmed }),
-        Ok(Reply::PulseAbsent) => Ok(Verdict::OtherStore),
-        _ => Err(CallError::NoReply("it could not read the bucket".into())),
-    }
-}
 
 /// Says whether our store holds the pulse that the `asker` has written to its own. It changes nothing.
 pub(super) async fn answer(shared: &Shared, first_token: u64, asker: Option<Incarnation>) -> Reply {

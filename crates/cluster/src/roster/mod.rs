@@ -5,6 +5,7 @@
 //! names the version that admitted it, and a process that was evicted can only join as a new one.
 
 pub(crate) mod features;
+pub(crate) mod formats;
 mod old_lease;
 pub(crate) mod placement;
 pub(crate) mod sponsorship;
@@ -18,7 +19,7 @@ use freshet_format::{Damaged, DecodeError, Feature, Unknown};
 use freshet_host::Host;
 use serde::{Deserialize, Serialize};
 
-use self::features::{CORRECTIONS, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8};
+use self::formats::{CORRECTIONS, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8};
 
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";

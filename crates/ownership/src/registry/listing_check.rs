@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
-use freshet_host::{Host, Instant, Share, Task};
+use freshet_host::{Instant, Share};
 use freshet_model::{Error, Name};
-use freshet_namespace::{Context, Owner};
+use freshet_namespace::Context;
 use freshet_storage::errors::report_damage;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::current_head::look_for_head;
@@ -25,11 +25,11 @@ use freshet_storage::list::list_from;
 use freshet_storage::log::Room;
 use freshet_storage::position::Position;
 use futures::FutureExt;
-use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::transfer::claim;
+use crate::transfer::listing::{Listed, Listing, only_damage};
 
 const MAX_WAIT: Duration = Duration::from_secs(5);
 /// Before each further attempt at a claim's listing. After the last, it is left to a sweep or the census.
@@ -41,59 +41,6 @@ const ABSENT_NAME_TIME: Duration = Duration::from_secs(60);
 const MAX_ABSENT_NAMES: usize = 256;
 /// Of the listings that nobody waits for. A takeover of many namespaces must leave room for the others.
 const CONCURRENT_IN_BACKGROUND: usize = 64;
-
-type Listed = Vec<freshet_bucket::Listed>;
-
-/// The listing that runs beside a claim.
-pub(crate) struct Listing {
-    listed: Shared<Task<Option<Arc<Listed>>>>,
-    /// `None` if no request waits for it.
-    wait_until: Option<Instant>,
-}
-
-impl Listing {
-    pub fn is_awaited(&self) -> bool {
-        self.wait_until.is_some()
-    }
-
-    /// What was listed, if requests wait for that and it comes in time.
-    pub async fn awaited(&self, host: &Host) -> Option<Arc<Listed>> {
-        host.until(self.wait_until?, self.listed.clone()).await.ok()?
-    }
-
-    /// Ends the tenure, now or later, if the listing rules out the head that it began from.
-    pub async fn check(self, owner: &Owner) -> Result<(), Error> {
-        // A damaged namespace answers nothing, and its deletion is a repair.
-        if !owner.replica().documents().is_ok_and(|it| it.existing().is_ok()) {
-            return Ok(());
-        }
-        let Self { mut listed, wait_until } = self;
-        let (host, collector) = (&owner.replica().context().host, owner.collector().clone());
-        let judge = async move |listed: Option<Arc<Listed>>| match listed {
-            Some(listed) => Box::pin(collector.check_history(&listed)).await,
-            None => Ok(()),
-        };
-        if let Some(deadline) = wait_until
-            && let Ok(listed) = host.until(deadline, &mut listed).await
-        {
-            return only_damage(judge(listed).await);
-        }
-        let tenure = owner.tenure().clone();
-        host.detach(async move {
-            tokio::select! {
-                biased;
-                _ = tenure.ended() => {}
-                listed = listed => drop(judge(listed).await),
-            }
-        });
-        Ok(())
-    }
-}
-
-/// A check that could not be made refuses no request.
-fn only_damage(checked: Result<(), Error>) -> Result<(), Error> {
-    checked.or_else(|error| if matches!(error, Error::Damaged(_)) { Err(error) } else { Ok(()) })
-}
 
 /// Makes one node's listings for its openings.
 pub(super) struct Lister {

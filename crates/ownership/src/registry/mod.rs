@@ -6,7 +6,7 @@
 
 pub(crate) mod incoming_copy;
 pub(crate) mod intent;
-pub(crate) mod listing_check;
+mod listing_check;
 pub(crate) mod owned;
 pub(crate) mod passed_on;
 pub(crate) mod places;

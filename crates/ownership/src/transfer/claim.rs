@@ -36,8 +36,8 @@ use freshet_storage::retention::marker::put_marker;
 use futures::future::OptionFuture;
 use tokio::sync::oneshot;
 
+use super::listing::Listing;
 use super::unserved::UnservedClaims;
-use crate::registry::listing_check::Listing;
 
 /// How long a claimant waits to see itself in the roster. No request waits for longer.
 const PROOF_LIMIT: Duration = Duration::from_secs(25);

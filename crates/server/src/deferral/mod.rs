@@ -8,8 +8,6 @@
 //! A call sees only one 202, so it has only one key. Its other attempts and their copies have nobody to fetch their
 //! tokens, and none of them needs to be recognised.
 
-mod held;
-mod holders;
 mod token;
 
 use std::time::Duration;
@@ -24,19 +22,15 @@ use freshet_storage::receipts::RequestHash;
 use http::HeaderMap;
 use http::request::Parts as Head;
 
-pub(crate) use self::held::HeldBodies;
-pub(crate) use self::holders::{BodyId, Holders, Offer, Releases};
 use self::token::Body;
 pub(crate) use self::token::Token;
 use crate::audit_headers::recorded_headers;
 use crate::endpoint::Operation;
 use crate::forward::Request;
+use crate::holders::{Holders, MAX_CARRIED_BYTES};
 use crate::identity;
 use crate::keys::quotas::Usage;
 use crate::reply::Reply;
-
-/// A token carries a body of up to this size. Its address then stays near 2 KB, which proxies allow.
-pub(crate) const MAX_CARRIED_BYTES: usize = 1024;
 
 /// One node's means to defer changes, and to take up those that any node has deferred.
 pub(crate) struct Deferrals {

@@ -63,7 +63,7 @@ pub(crate) struct Token {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     Carried(Bytes),
-    /// The fields of its [`Holders`](super::Holders).
+    /// The fields of its [`Holders`](crate::holders::Holders).
     Held {
         node: Incarnation,
         id: u64,

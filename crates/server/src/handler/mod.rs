@@ -1,6 +1,5 @@
 //! One attempt at a request on the node thought to own or follow its namespace: parse, call, render.
 
-mod deferred;
 mod held;
 pub(crate) mod holder;
 mod part;
@@ -25,7 +24,7 @@ use freshet_storage::receipts::Refusal;
 use futures::FutureExt;
 
 use crate::admission::{Admission, too_many_queries};
-use crate::deferral::{HeldBodies, Releases};
+use crate::bodies::Bodies;
 use crate::endpoint::Operation;
 use crate::facts::{Facts, IdLabels};
 use crate::forward::{Attempt, Outcome, Request};
@@ -52,8 +51,7 @@ pub(crate) struct Owner {
     pub(crate) records: Arc<Records>,
     pub(crate) running: Running,
     pub(crate) parts: held::HeldParts,
-    pub(crate) held: HeldBodies,
-    pub(crate) releases: Releases,
+    pub(crate) bodies: Bodies,
     pub(crate) new_pins: pins::NewPins,
 }
 

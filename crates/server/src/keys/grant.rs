@@ -286,6 +286,22 @@ impl Serialize for KeyId {
     }
 }
 
+/// The id of the key that sent a write, as its owner is told it. A node that needs no keys has none.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct BilledKey {
+    id: Option<u64>,
+}
+
+impl BilledKey {
+    pub(crate) fn of(grant: &Grant) -> Self {
+        Self { id: grant.id.map(|id| id.0) }
+    }
+
+    pub(crate) fn id(&self) -> Option<KeyId> {
+        self.id.map(KeyId)
+    }
+}
+
 pub(super) type KeyDigest = [u8; 32];
 
 pub(super) fn digest(bytes: &[u8]) -> KeyDigest {

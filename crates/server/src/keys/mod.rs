@@ -29,8 +29,8 @@ use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 
 pub use self::earlier_prefixes::EarlierPrefixes;
-pub(crate) use self::grant::KeyId;
 pub use self::grant::{Access, Grant, KeyError, Scope, may_begin_a_name};
+pub(crate) use self::grant::{BilledKey, KeyId};
 use self::grant::{KeyDigest, digest, first_word};
 pub use self::inventory::{KeySummary, list_keys, revoke_key};
 pub use self::new_key::{Directory, Owner};

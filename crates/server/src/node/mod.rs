@@ -23,8 +23,9 @@ use http::{HeaderValue, Response};
 use crate::admission::Admission;
 use crate::authorized::Authorized;
 use crate::background::BackgroundCopies;
+use crate::bodies::Bodies;
 use crate::changes::Changes;
-use crate::deferral::{Deferrals, HeldBodies};
+use crate::deferral::Deferrals;
 use crate::endpoint::{Endpoint, Operation};
 use crate::handler::running::Running;
 use crate::handler::{Owner, compress};
@@ -103,7 +104,7 @@ impl Node {
         let records = Records::new(host.clone());
         let router = Arc::new(Router::new(Owner {
             records: records.clone(),
-            held: HeldBodies::new(host.clone(), namespaces.memory().clone()),
+            bodies: Bodies::new(host.clone(), cluster.clone(), namespaces.clone()),
             host,
             cluster,
             namespaces,
@@ -111,7 +112,6 @@ impl Node {
             limits,
             running: Running::default(),
             parts: Default::default(),
-            releases: Default::default(),
             new_pins: Default::default(),
         }));
         Ok(Self(Arc::new(Shared {
@@ -209,7 +209,7 @@ impl Node {
         let (host, deferrals) = (&self.owner().host, &self.0.deferrals);
         let deadline = host.now() + LINGER;
         while !deferrals.has_other_node()
-            && self.owner().held.is_any_awaited()
+            && self.owner().bodies.held.is_any_awaited()
             && host.now() < deadline
         {
             host.sleep(LAST_REQUESTS_POLL).await;
@@ -223,7 +223,8 @@ impl Node {
     pub(crate) async fn leave(&self) {
         let host = &self.owner().host;
         let deadline = host.now() + LAST_REQUESTS_TIMEOUT;
-        let is_awaited = || self.0.deferrals.has_other_node() && self.owner().held.is_any_awaited();
+        let is_awaited =
+            || self.0.deferrals.has_other_node() && self.owner().bodies.held.is_any_awaited();
         let is_needed = || self.0.in_flight.load(Relaxed) > 0 || is_awaited();
         while is_needed() && host.now() < deadline {
             host.sleep(LAST_REQUESTS_POLL).await;

@@ -54,15 +54,19 @@ impl Node {
                 return Some(Steps { taken: self.owner().running.steps_of(request) }.encode());
             }
             Ok(Message::HeldBody(tenant, id)) => {
-                return Some(self.owner().held.get(tenant, id).unwrap_or_default());
+                return Some(self.owner().bodies.held.get(tenant, id).unwrap_or_default());
             }
             Ok(Message::Answered(tenant, id)) => {
-                self.owner().held.release(tenant, id);
+                self.owner().bodies.held.release(tenant, id);
                 return Some(Bytes::new());
             }
-            Ok(Message::Offer(offer)) => return Some(self.owner().take_offer(&offer).encode()),
+            Ok(Message::Offer(offer)) => {
+                return Some(self.owner().bodies.take_offer(&offer).encode());
+            }
             Ok(Message::AllAnswered(bodies)) => {
-                bodies.into_iter().for_each(|(tenant, id)| self.owner().held.release(tenant, id));
+                bodies
+                    .into_iter()
+                    .for_each(|(tenant, id)| self.owner().bodies.held.release(tenant, id));
                 return Some(Bytes::new());
             }
             Ok(Message::Release(tenant, run)) => {

@@ -24,7 +24,6 @@ use http::HeaderMap;
 use self::audit_log::{AuditLog, Priority, Unsecured};
 use self::record::{Occasion, Record, UNANSWERED};
 pub use self::settings::{AuditDestination, AuditLevel, RecordSettings};
-pub(crate) use self::usage::BilledKey;
 use self::usage::{Account, SAVE_INTERVAL, UsageTables};
 pub use self::usage::{UsageLine, UsageTotals};
 use crate::audit_headers::recorded_headers;

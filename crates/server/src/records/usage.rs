@@ -25,7 +25,7 @@ use super::record::{Record, json_line};
 use super::sink::blocking;
 use crate::facts::Search;
 use crate::gzip;
-use crate::keys::{Grant, KeyId};
+use crate::keys::{BilledKey, Grant, KeyId};
 
 pub(super) const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 const HOUR_MS: i64 = 3_600_000;
@@ -95,18 +95,6 @@ impl UsageTotals {
     }
 }
 
-/// The id of the key that sent a write, as its owner is told it. A node that needs no keys has none.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct BilledKey {
-    id: Option<u64>,
-}
-
-impl BilledKey {
-    pub(crate) fn of(grant: &Grant) -> Self {
-        Self { id: grant.id.map(|id| id.0) }
-    }
-}
-
 /// One key's line for one namespace.
 pub(super) struct Account {
     pub host: Host,
@@ -118,7 +106,7 @@ pub(super) struct Account {
 
 impl Payer for Account {
     fn charge(&self, bytes_written: u64) {
-        let key = (&*self.grant, self.key.id.map(KeyId));
+        let key = (&*self.grant, self.key.id());
         let totals = UsageTotals { bytes_written, ..UsageTotals::default() };
         self.tables.add(key, Some(&self.namespace), totals, self.host.wall_time());
     }

@@ -11,8 +11,8 @@ use std::time::Duration;
 use freshet_cluster::{Ack, CallError, Incarnation, Member, Service, View, Wire};
 use futures::future::join_all;
 
-use super::Router;
 use crate::forward::Message;
+use crate::handler::Owner;
 
 /// For a node to show that it is alive.
 const PROBE_LIMIT: Duration = Duration::from_millis(250);
@@ -36,7 +36,10 @@ enum Fate {
     Dead,
 }
 
-impl Router {
+/// What one node can find out about the others.
+pub(super) struct Deaths<'a>(pub &'a Owner);
+
+impl Deaths<'_> {
     /// Judges an attempt at `target`, after the `silent` nodes took this request and gave no answer.
     pub(super) async fn judge(&self, silent: &[Incarnation], target: Incarnation) -> Verdict {
         if silent.len() < MAX_DEATHS || silent.contains(&target) {
@@ -53,7 +56,7 @@ impl Router {
 
     /// Whether `node` is a member, and shows that it is alive.
     pub(super) async fn answers_probe(&self, node: Incarnation) -> bool {
-        let (cluster, view) = (&self.owner.cluster, self.owner.cluster.view());
+        let (cluster, view) = (&self.0.cluster, self.0.cluster.view());
         if view.own_incarnations.contains(&node) {
             return true;
         }
@@ -61,11 +64,11 @@ impl Router {
     }
 
     pub(super) async fn is_alive(&self, node: Incarnation) -> bool {
-        self.owner.host.timeout(PROBE_LIMIT, self.answers_probe(node)).await.unwrap_or(false)
+        self.0.host.timeout(PROBE_LIMIT, self.answers_probe(node)).await.unwrap_or(false)
     }
 
     async fn fate(&self, node: Incarnation) -> Fate {
-        let (cluster, view) = (&self.owner.cluster, self.owner.cluster.view());
+        let (cluster, view) = (&self.0.cluster, self.0.cluster.view());
         if was_stopping(node, &view) || self.is_alive(node).await {
             return Fate::Spared;
         }
@@ -81,7 +84,7 @@ impl Router {
                 answer => answer,
             }
         };
-        match self.owner.host.timeout(PROBE_LIMIT, probe_twice).await {
+        match self.0.host.timeout(PROBE_LIMIT, probe_twice).await {
             Ok(Err(CallError::NotDelivered(_))) => Fate::Dead,
             _ => Fate::Spared,
         }

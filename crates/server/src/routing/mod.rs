@@ -30,7 +30,7 @@ use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 
-use self::deaths::Verdict;
+use self::deaths::{Deaths, Verdict};
 use self::peers::{Choice, Here, Peers};
 pub(crate) use self::progress::Arrival;
 use self::progress::{Next, Progress, QUERY_OVERRUN};
@@ -334,7 +334,7 @@ impl Router {
         view: &View,
     ) -> Outcome {
         let silent = progress.silent.lock().clone();
-        match self.judge(&silent, target.node).await {
+        match Deaths(&self.owner).judge(&silent, target.node).await {
             Verdict::Send => {}
             Verdict::Wait => return Outcome::Unavailable("two nodes failed to reply".into()),
             Verdict::GiveUp => {
@@ -364,7 +364,8 @@ impl Router {
         target: Target,
         view: &View,
     ) -> Outcome {
-        let probe = pin!(self.answers_probe(target.node));
+        let deaths = Deaths(&self.owner);
+        let probe = pin!(deaths.answers_probe(target.node));
         let (was_alive, outcome) =
             match select(probe, pin!(self.send(request, progress, target, view))).await {
                 Either::Left((was_alive, sending)) => (was_alive, sending.await),
@@ -468,7 +469,7 @@ impl Router {
 
     /// Without the roster we would not hear of a silent node's eviction.
     async fn is_waiting_in_vain(&self, node: Incarnation) -> bool {
-        self.owner.cluster.is_in_outage() && !self.is_alive(node).boxed().await
+        self.owner.cluster.is_in_outage() && !Deaths(&self.owner).is_alive(node).boxed().await
     }
 
     /// Whether an attempt at `node` came to nothing although all is well. A stopping node waits only

@@ -82,6 +82,18 @@ impl Entry {
     }
 }
 
+impl AsRef<Changes> for Entry {
+    fn as_ref(&self) -> &Changes {
+        &self.changes
+    }
+}
+
+impl AsMut<Changes> for Entry {
+    fn as_mut(&mut self) -> &mut Changes {
+        &mut self.changes
+    }
+}
+
 /// Stands for a namespace's name, for which a seal has no room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NameHash(u64);
@@ -105,7 +117,7 @@ pub(super) enum Form {
     Seal(Position),
     SealOf(NameHash, Position),
     Compressed(super::compression::Compressed),
-    Halved(Halved),
+    Halved(Halved<Entry>),
 }
 
 impl Stored for Form {

@@ -7,7 +7,7 @@
 
 use freshet_model::{Affected, Error, Name, WriteOutcome};
 
-use super::receipt::{Effect, Refusal, RequestHash, ids_of};
+use super::receipt::{Effect, KeptAnswer, Kind, Receipt, Refusal, RequestHash, ids_of};
 
 const DIGITS_PER_WORD: usize = 7;
 const TAG_SHIFT: usize = 4 * DIGITS_PER_WORD;
@@ -27,8 +27,32 @@ const TOO_LARGE: u64 = 19;
 const OVER_QUOTA: u64 = 20;
 const NAME_IN_USE: u64 = 21;
 
+impl Receipt {
+    /// The hashes that a late resend would look for, with what it would find. None if it could stop no resend.
+    pub fn changes(&self) -> Vec<(RequestHash, Effect)> {
+        match self.kind {
+            Kind::Keyed { key, ref answer } => match *answer {
+                KeptAnswer::Plain { request: RequestHash::DEFERRED, .. }
+                | KeptAnswer::Encrypted { request: RequestHash::DEFERRED, .. } => Vec::new(),
+                KeptAnswer::Plain { request, ref answer }
+                    if let Some(words) = words(key, request, answer) =>
+                {
+                    words
+                }
+                _ => vec![(key, Effect::UNKNOWN)],
+            },
+            // It has overtaken a resend. A first attempt with no key is never looked up.
+            Kind::Numbered { request, retry_count: 2.., effect: None } => {
+                vec![(request, Effect::NOTHING)]
+            }
+            Kind::Numbered { request, effect, .. } => Vec::from_iter(Some(request).zip(effect)),
+            Kind::Gap(_) => Vec::new(),
+        }
+    }
+}
+
 /// The words of an answer, each with the hash that it is filed under. `None` if counts do not tell all of it.
-pub(super) fn words(
+fn words(
     key: RequestHash,
     request: RequestHash,
     answer: &Result<WriteOutcome, Refusal>,

@@ -5,7 +5,6 @@ use freshet_format::encoding;
 use freshet_model::{Error, Id, WriteOutcome};
 use serde::{Deserialize, Serialize};
 
-use super::brief_answer;
 use crate::age::Age;
 
 /// A refusal may quote its request, and its repeats get only this much of it.
@@ -188,28 +187,6 @@ impl Receipt {
     /// Whether it goes by a retry count.
     pub fn is_numbered(&self) -> bool {
         matches!(self.kind, Kind::Numbered { .. })
-    }
-
-    /// The hashes that a late resend would look for, with what it would find. None if it could stop no resend.
-    pub fn changes(&self) -> Vec<(RequestHash, Effect)> {
-        match self.kind {
-            Kind::Keyed { key, ref answer } => match *answer {
-                KeptAnswer::Plain { request: RequestHash::DEFERRED, .. }
-                | KeptAnswer::Encrypted { request: RequestHash::DEFERRED, .. } => Vec::new(),
-                KeptAnswer::Plain { request, ref answer }
-                    if let Some(words) = brief_answer::words(key, request, answer) =>
-                {
-                    words
-                }
-                _ => vec![(key, Effect::UNKNOWN)],
-            },
-            // It has overtaken a resend. A first attempt with no key is never looked up.
-            Kind::Numbered { request, retry_count: 2.., effect: None } => {
-                vec![(request, Effect::NOTHING)]
-            }
-            Kind::Numbered { request, effect, .. } => Vec::from_iter(Some(request).zip(effect)),
-            Kind::Gap(_) => Vec::new(),
-        }
     }
 
     pub(crate) fn may_hold_ids(&self) -> bool {

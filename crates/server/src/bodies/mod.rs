@@ -4,26 +4,27 @@
 //! body. The fetch then travels without the body, so that crosses the network no more often than if it had not been
 //! deferred. If the owner received it, the other is the node that placement would choose next.
 
+mod held;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{Incarnation, Role, Service, Standing, Wire};
+use freshet_cluster::{Cluster, Incarnation, Role, Service, Standing, Wire};
 use freshet_governor::Tenant;
-use freshet_host::Instant;
-use freshet_model::{Error, Name};
+use freshet_host::{Host, Instant};
+use freshet_model::Error;
+use freshet_ownership::Namespaces;
 use freshet_storage::errors::unavailable;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use super::MAX_CARRIED_BYTES;
-use super::held::{Charged, HOLD_TIME};
+use self::held::{Charged, HOLD_TIME, HeldBodies};
 use crate::endpoint::Operation;
 use crate::forward::{Message, Outcome, Request};
-use crate::handler::Owner;
+use crate::holders::{BodyId, Holders, MAX_CARRIED_BYTES, Offer};
 use crate::limits::SMALL_BODY_BYTES;
 use crate::reply::Reply;
 
@@ -40,63 +41,41 @@ const JSON_PER_BACKLOG_BYTE: u64 = 2;
 /// Small bodies are released together, since a message for each would cost as much as forwarding its write.
 const RELEASE_DELAY: Duration = Duration::from_millis(50);
 
-/// The answered bodies that their other holders are about to be told of.
-#[derive(Default)]
-pub(crate) struct Releases(Arc<Mutex<BTreeMap<Incarnation, Vec<BodyId>>>>);
-
-pub(crate) type BodyId = (Tenant, u64);
-
-/// Where a body is.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Holders {
-    /// The one that received it.
-    pub(super) node: Incarnation,
-    pub(crate) id: u64,
-    /// `None` if there was no other node to take it.
-    pub(super) spare: Option<Incarnation>,
+/// One node's part in holding bodies.
+pub(crate) struct Bodies {
+    host: Host,
+    cluster: Cluster,
+    namespaces: Namespaces,
+    pub(crate) held: HeldBodies,
+    /// The answered bodies that their other holders are about to be told of.
+    releases: Arc<Mutex<BTreeMap<Incarnation, Vec<BodyId>>>>,
 }
 
-/// Asks a node whether a change would find room, and to hold its body.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Offer {
-    name: Name,
-    tenant: Tenant,
-    id: u64,
-    /// `None` unless it is a write.
-    backlog_bytes: Option<u64>,
-    /// Empty if its token carries it.
-    #[serde(skip)]
-    pub(crate) body: Bytes,
-}
-
-impl Offer {
-    fn of(request: &Request) -> Self {
-        let Request { name, tenant, id, operation, body, .. } = request;
-        let bytes = body.len() as u64 / JSON_PER_BACKLOG_BYTE;
-        Self {
-            name: name.clone(),
-            tenant: *tenant,
-            id: *id,
-            backlog_bytes: (*operation == Operation::Write).then_some(bytes),
-            body: if body.len() > MAX_CARRIED_BYTES { body.clone() } else { Bytes::new() },
-        }
+fn offer_of(request: &Request) -> Offer {
+    let Request { name, tenant, id, operation, body, .. } = request;
+    let bytes = body.len() as u64 / JSON_PER_BACKLOG_BYTE;
+    Offer {
+        name: name.clone(),
+        tenant: *tenant,
+        id: *id,
+        backlog_bytes: (*operation == Operation::Write).then_some(bytes),
+        body: if body.len() > MAX_CARRIED_BYTES { body.clone() } else { Bytes::new() },
     }
 }
 
-impl Holders {
-    fn nodes(self) -> impl Iterator<Item = Incarnation> {
-        [self.node].into_iter().chain(self.spare)
+impl Bodies {
+    pub(crate) fn new(host: Host, cluster: Cluster, namespaces: Namespaces) -> Self {
+        let held = HeldBodies::new(host.clone(), namespaces.memory().clone());
+        Self { host, cluster, namespaces, held, releases: Arc::default() }
     }
-}
 
-impl Owner {
     /// Does what must come before a change's 202. `owner` is a guess. `None` if a token can carry the body.
     pub(crate) async fn prepare_to_defer(
         &self,
         request: &Request,
         owner: Option<Incarnation>,
     ) -> Result<Option<Holders>, Reply> {
-        let (view, offer) = (self.cluster.view(), Offer::of(request));
+        let (view, offer) = (self.cluster.view(), offer_of(request));
         self.check_backlog(&offer)?;
         let owner = owner.filter(|owner| Some(*owner) != view.me);
         if offer.body.is_empty() {
@@ -121,7 +100,7 @@ impl Owner {
         peers: Vec<Incarnation>,
     ) -> Result<Option<Incarnation>, Reply> {
         for peer in peers {
-            if self.make_offer(peer, Offer::of(request)).await? {
+            if self.make_offer(peer, offer_of(request)).await? {
                 return Ok(Some(peer));
             }
         }
@@ -203,7 +182,7 @@ impl Owner {
     pub(crate) fn release_body(&self, tenant: Tenant, holders: Holders, bytes: usize) {
         self.held.release(tenant, holders.id);
         for peer in self.living_peers(holders) {
-            let mut unsent = self.releases.0.lock();
+            let mut unsent = self.releases.lock();
             let bodies = unsent.entry(peer).or_default();
             bodies.push((tenant, holders.id));
             if bytes > SMALL_BODY_BYTES {
@@ -216,7 +195,7 @@ impl Owner {
 
     fn send_releases(&self, peer: Incarnation, delay: Duration) {
         let (host, cluster, unsent) =
-            (self.host.clone(), self.cluster.clone(), self.releases.0.clone());
+            (self.host.clone(), self.cluster.clone(), self.releases.clone());
         self.host.detach(async move {
             host.sleep(delay).await;
             let Some(bodies) = unsent.lock().remove(&peer) else { return };
