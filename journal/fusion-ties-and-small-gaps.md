@@ -1,12 +1,11 @@
 # Ties and scores in a fusion, half floats in the log, and three assumptions about stores
 
-## Ties share a rank
+## Ties still go by id
 
-Equal scores got different ranks, by id. So fusing a distance with a filter that every row passes turned 5, 4, 3, 2, 1, 0 into 0, 5, 1, 4, 2, 3.
-Now tied rows share the best of their ranks, and the next row keeps its own. Numbering the different scores instead would have lifted every row behind a long tie.
-
-turbopuffer's formula goes by position, so this departs from it, and the manual lists that. A ranking by an attribute has no score, and still goes by position. A tie that a query's `limit` cuts still favours low ids.
-A follower that compares possible states must now compare their ranks as well as their rows.
+Equal scores get different ranks, by id. So fusing a distance with a filter that every row passes turns 5, 4, 3, 2, 1, 0 into 0, 5, 1, 4, 2, 3.
+`d2b70da1` had tied rows share the best of their ranks, which mends that. It was undone. turbopuffer's formula goes by position, and so did our manual, so every program
+whose keyword scores tie got other scores and another order. The benchmark's checker was the first: it called six hybrid answers wrong in three seconds.
+A tie that a query's `limit` cuts would still have favoured low ids. If sharing is wanted, it should be a parameter of `RRF`.
 
 ## Every fused row has every score
 

@@ -96,7 +96,7 @@ impl Fusion {
     pub(crate) fn fuse(&self, answers: &[Answer]) -> Answer {
         let mut found: BTreeMap<_, (Row, f64)> = BTreeMap::new();
         for (answer, weight) in answers.iter().zip(self.weights) {
-            for (row, rank) in answer.rows().iter().zip(answer.ranks()) {
+            for (row, rank) in answer.rows().iter().zip(1u32..) {
                 let entry = found.entry(identity(row)).and_modify(|(whole, _)| join(whole, row));
                 let (_, score) = entry.or_insert_with(|| (row.clone(), 0.0));
                 *score += weight / (self.rank_constant + f64::from(rank));

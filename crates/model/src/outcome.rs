@@ -123,20 +123,6 @@ impl Aggregated {
 }
 
 impl Answer {
-    /// The rank of each of its rows, from 1. Rows with the same distance or score share the first one's, since only their
-    /// ids put them in order.
-    pub fn ranks(&self) -> impl Iterator<Item = u32> {
-        let ties = self
-            .rows()
-            .chunk_by(|one, next| one.distance.is_some() && one.distance == next.distance);
-        let mut next_rank = 1;
-        ties.flat_map(move |tied| {
-            let rank = next_rank;
-            next_rank += tied.len() as u32;
-            std::iter::repeat_n(rank, tied.len())
-        })
-    }
-
     /// All its labelled aggregates and groups' keys.
     pub fn aggregated(&self) -> impl Iterator<Item = &(String, Aggregated)> {
         let groups = match self {

@@ -124,7 +124,7 @@ async fn check_in(
 fn look_alike(one: &Answer, other: &Answer, is_fused: bool) -> bool {
     let shown = |Row { document, computed, .. }| (document, computed);
     let rows = |answer: &Answer| answer.clone().into_rows().into_iter().map(shown);
-    if is_fused { rows(one).eq(rows(other)) && one.ranks().eq(other.ranks()) } else { one == other }
+    if is_fused { rows(one).eq(rows(other)) } else { one == other }
 }
 
 /// A bound query is invalid only for a row that it meets, such as a divisor of zero. The true state

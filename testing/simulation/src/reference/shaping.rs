@@ -68,22 +68,15 @@ impl Shaped {
 
 fn fuse(contents: &Contents, search: TextSearch, to: Vector, word: &str, limit: usize) -> Answer {
     let rows = &contents.rows;
-    let from_query =
-        |(id, row): (&u64, &Row)| (distance(to, Space::First.vector(row.born, *id)), *id);
-    // Scores are `f32`s, and rows whose scores round to the same one are tied.
-    let score = |(id, _, relevance): (u64, Row, super::Relevance)| {
-        (-i64::from((relevance.0 as f32).to_bits()), id)
-    };
-    let lists: [Vec<_>; 2] = [
-        rows.iter().map(from_query).collect(),
-        search.rank(rows, word).into_iter().map(score).collect(),
-    ];
+    let mut nearest = Vec::from_iter(rows.keys().copied());
+    nearest.sort_by_key(|id| distance(to, Space::First.vector(rows[id].born, *id)));
+    // Scores are `f32`s, and rows whose scores round to the same one go by id.
+    let mut ranked = search.rank(rows, word);
+    ranked.sort_by_key(|(id, _, relevance)| (Reverse((relevance.0 as f32).to_bits()), *id));
     let mut scores = BTreeMap::<u64, f64>::new();
-    for mut list in lists {
-        list.sort_unstable();
-        for (key, id) in list.iter().take(limit) {
-            let rank = 1 + list.partition_point(|(better, _)| better < key);
-            *scores.entry(*id).or_default() += 1.0 / (RANK_CONSTANT + rank as f64);
+    for list in [nearest, ranked.iter().map(|(id, ..)| *id).collect()] {
+        for (id, rank) in list.into_iter().take(limit).zip(1..) {
+            *scores.entry(id).or_default() += 1.0 / (RANK_CONSTANT + f64::from(rank));
         }
     }
     let mut fused = Vec::from_iter(scores);
