@@ -44,6 +44,14 @@ impl TenantId {
         }
     }
 
+    /// Refuses a `prefix` that has only part of an id, and so stands for many tenants.
+    pub fn check_whole(prefix: &str) -> Result<(), Error> {
+        if prefix.starts_with('@') && Self::split(prefix).0.is_none() {
+            return Err(Error::Invalid("give the whole of a tenant's id, as in `@ID.`".into()));
+        }
+        Ok(())
+    }
+
     /// `message` with every full name cut to its tenant's own name for it, also where a store has quoted a URL.
     pub fn remove_all_from(message: &str) -> Cow<'_, str> {
         let mut message = Cow::from(message);

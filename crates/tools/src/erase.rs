@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use freshet_host::Backoff;
-use freshet_model::Name;
+use freshet_model::{Name, TenantId};
 use serde::Deserialize;
 
 use crate::many::Jobs;
@@ -87,6 +87,7 @@ impl Dates {
 
 /// It succeeds only if a last listing shows every name under the prefix to be purged, or held.
 pub fn run(Arguments { prefix, dry_run, wait, jobs, connection }: Arguments) -> Result<()> {
+    TenantId::check_whole(&prefix)?;
     connection.run(async |remote| {
         let entries = survey(&remote, &prefix).await?;
         ensure!(!entries.is_empty(), "no namespace has ever had the prefix {prefix:?}");

@@ -98,6 +98,7 @@ fn check_matched<'a>(
 async fn erase(location: &str, selection: &Selection, holds_too: bool) -> Result<()> {
     let is_all = selection.names.is_empty() && selection.prefix.is_none();
     ensure!(!is_all, "name the namespaces to erase, or give --prefix");
+    selection.prefix.as_deref().map_or(Ok(()), freshet_model::TenantId::check_whole)?;
     let (archive, mut selection) = (open_archive(location)?, selection.clone());
     let holders = freshet_server::EarlierPrefixes::read(&archive.bucket).await;
     let holders = holders.with_context(|| format!("reading {location}"))?.holders();

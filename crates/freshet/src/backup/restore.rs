@@ -21,7 +21,7 @@ pub struct Arguments {
     /// Use the last backup that was finished by this time [default: the latest].
     #[arg(long, value_name = "TIME", value_parser = time)]
     at: Option<i64>,
-    /// Give the one namespace that is restored this name.
+    /// Give the one namespace that is restored this name. A tenant's stays that tenant's, unless this has another id.
     #[arg(long = "as", value_name = "NEW_NAME", value_parser = Name::new)]
     new_name: Option<Name>,
     #[command(flatten)]
@@ -35,6 +35,8 @@ pub struct Arguments {
 pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) -> Result<()> {
     let is_one = chosen.names.len() == 1 && chosen.prefix.is_none();
     ensure!(new_name.is_none() || is_one, "--as needs the name of exactly one namespace");
+    let tenant = chosen.names.first().and_then(Name::tenant);
+    let new_name = new_name.map(|name| Name::within(tenant, name.as_str())).transpose()?;
     let (archive, url, began) = (&open_archive(&from)?, &moving.bucket, Instant::now());
     let (bucket, transfers) = &moving.open(&archive.host)?;
     if let Err(FeatureError::NoCluster) = read_roster(bucket).await {

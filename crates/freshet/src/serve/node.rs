@@ -67,7 +67,9 @@ pub struct NodeArguments {
     purge_within: Duration,
     /// The bucket is on Google, has soft delete turned off, and holds no deleted object or old version. Nodes cannot
     /// see that, so without this they call no purge done there.
-    #[arg(long, env = "FRESHET_SOFT_DELETE_IS_OFF")]
+    #[arg(long, env = "FRESHET_SOFT_DELETE_IS_OFF", value_name = "BOOL")]
+    #[arg(action = clap::ArgAction::Set, num_args = 0..=1)]
+    #[arg(default_value_t = false, default_missing_value = "true")]
     soft_delete_is_off: bool,
     /// How long each namespace's past is kept, so that a copy can be taken as of any time in it. Deleted rows
     /// then stay for that much longer. Without it, only a namespace's deletion can be undone, for 15 minutes.

@@ -230,6 +230,14 @@ async fn backups_exports_and_erasure_keep_tenants_of_one_name_apart() {
     let report = tool(&new.cluster, "verify").await.ok().stdout;
     assert!(report.contains(&first.id) && report.contains(&second.id), "{report}");
 
+    let renaming = format!("restore --from {path}/backup @{}.{longest} --as again", second.id);
+    tool(&new.cluster, &renaming).await.ok();
+    assert_eq!(rows(&second.at(&new, 0).client, "again").await, Ok(vec![2]));
+
+    for erase in ["erase".into(), format!("backups erase --in {path}/backup")] {
+        let refused = tool(&new.cluster, &format!("{erase} --prefix @{}", &first.id[..1])).await;
+        assert!(refused.stderr.contains("the whole of a tenant's id"), "{}", refused.stderr);
+    }
     tool(&new.cluster, &format!("erase --prefix @{}.", first.id)).await.ok();
     assert_eq!(both().await, [Err(404), Ok(vec![2])]);
     let erase = format!("backups erase --in {path}/backup --prefix @{}.", first.id);

@@ -130,7 +130,7 @@ fn judge_new_key(
 
 fn key_was_refused() -> Error {
     let text = "so it was when this change was first answered, and that answer stands. \
-                Make a new call, with a new `Idempotency-Key` if it had one";
+                Once the namespace answers again, send this key again. If that is refused too, use a new one";
     Error::KeyRefused(text.into())
 }
 

@@ -101,6 +101,17 @@ impl Directory {
                 grant.name, known[0].name
             )));
         }
+        // Another name's longer prefix is closed to the shorter one, so it would be taken from them.
+        let is_theirs = |prefix: &&String| known.iter().any(|it| it.prefixes.contains(prefix));
+        if known.iter().all(|it| it.name != grant.name)
+            && let Some(prefix) = grant.prefixes.iter().find(|it| !is_theirs(it))
+        {
+            return Err(KeyError(format!(
+                "key `{}`: `{1}` is in the shared space, and would lose `{prefix}` to a key of another \
+                 name. Call this key `{1}` too",
+                grant.name, known[0].name
+            )));
+        }
         let names = known.iter().flat_map(|it| it.inherits.iter().chain([&it.name]));
         grant.inherits = names.filter(|name| **name != grant.name).cloned().collect();
         grant.inherits.sort();

@@ -113,6 +113,9 @@ fn an_earlier_customers_new_key_reaches_no_more_than_its_others() {
         assert_eq!(made.ok().map(|it| it.tenant_id), is_made.then_some(None), "{prefix}");
     }
     assert!(file.add("acme", Scope::Unstated, Owner::ByName).is_err());
+    let part = || prefixes(&["a-reports-"]);
+    assert!(file.add("auditor", part(), Owner::Tenant("acme")).is_err(), "acme would lose it");
+    file.add("acme", part(), Owner::ByName).unwrap();
     file.add("heir", prefixes(&["a-"]), Owner::Tenant("acme")).unwrap();
     assert_eq!(file.add("heir", prefixes(&["a-"]), Owner::ByName).unwrap().inherits, ["acme"]);
 }
