@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_follower_that_lacks_a_text_index_leaves_the_query_to_the_owner` in `crates/freshet/tests/cluster/text_index.rs`, `only_the_owner_is_believed_to_lack_a_text_index` in `crates/server/tests/routing.rs`
+- **Test:** `a_follower_that_lacks_a_text_index_leaves_the_query_to_the_owner` in `crates/freshet/tests/cluster/text_index.rs`
 
 ## How it showed
 

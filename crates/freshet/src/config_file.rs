@@ -101,7 +101,8 @@ mod tests {
         let settings: Vec<_> = uncommented.filter(|line| !line.starts_with(' ')).collect();
         let flags = flags(&settings.join("\n"), &["node"]).unwrap();
         let node = CommandLine::command().find_subcommand("node").unwrap().clone();
-        assert_eq!(flags.len(), node.get_arguments().count() - 1, "all but --config");
+        let shown = node.get_arguments().filter(|it| !it.is_hide_set());
+        assert_eq!(flags.len(), shown.count() - 1, "all but --config");
         node.try_get_matches_from([vec!["node".into()], flags].concat()).unwrap();
     }
 }

@@ -297,7 +297,11 @@ async fn fusions_groups_and_short_forms_are_alike_in_one_namespace_and_across() 
         };
         let near = json!({"rank_by": ["vector", "kNN", [5, 1]], "limit": 6});
         let tied = json!({"rank_by": ["year", "Gte", 0], "limit": 6});
-        assert_eq!(fuse(json!([near, tied]), "id").await, json!([0, 5, 1, 4, 2, 3]), "ties go by id");
+        assert_eq!(
+            fuse(json!([near, tied]), "id").await,
+            json!([0, 5, 1, 4, 2, 3]),
+            "ties go by id"
+        );
 
         let computed = json!({"far": ["vector", "VectorDist", [0, 1]]});
         let near = json!({"rank_by": ["vector", "kNN", [0, 1]], "limit": 1, "compute_attributes": computed});

@@ -14,15 +14,28 @@ const EVICTION_LIMIT: Duration = ms(1_650);
 
 /// `fault` strikes process 0 of `count`; every other must see it evicted in time, and nobody else.
 fn evicts(label: &str, count: usize, limit: Duration, fault: impl Fn(&Members) -> Box<dyn Any>) {
-    measure(label, 40, async |members| {
-        members.start(0..count).await;
-        let (version, _fault) = (members.version(), fault(members));
-        let _victim = members.processes.remove(&0);
-        let took = members.agreement(limit).await;
-        sleep(ms(1_000)).await;
-        assert_eq!(members.version(), version + 1);
-        took
-    });
+    for sponsors in [0, 3] {
+        measure(label, 40, async |members| {
+            members.sponsors = sponsors;
+            members.start(0..count).await;
+            let (version, _fault) = (members.version(), fault(members));
+            let _victim = members.processes.remove(&0);
+            let others = incarnations(members);
+            let took = members.agreement(limit).await;
+            sleep(ms(1_000)).await;
+            assert_eq!(incarnations(members), others);
+            // Changes of sponsors make versions too.
+            assert!(sponsors > 0 || members.version() == version + 1);
+            took
+        });
+    }
+}
+
+/// Those of the running processes, or `None` for one that the roster no longer has.
+fn incarnations(members: &Members) -> Vec<Option<Incarnation>> {
+    let roster = members.world.storage.roster().unwrap();
+    let is_listed = |me: &Incarnation| roster.members.iter().any(|it| it.incarnation == *me);
+    members.processes.values().map(|it| it.cluster.view().me.filter(is_listed)).collect()
 }
 
 fn pause(members: &Members) -> Box<dyn Any> {
@@ -161,19 +174,24 @@ fn one_broken_link_evicts_nobody() {
 
 #[test]
 fn a_starved_machine_evicts_nobody() {
-    tell(10, async |members| {
-        members.start(0..8).await;
-        let (dice, version) = (&members.world.dice, members.version());
-        let starve = async |process: &Process| {
-            for longest in (100..1_000).step_by(10) {
-                sleep(dice.millis(5..=50)).await;
-                let _pause = process.computer.pause();
-                sleep(dice.millis(0..=longest)).await;
-            }
-        };
-        join_all(members.processes.values().map(starve)).await;
-        assert_eq!(members.version(), version);
-    });
+    for sponsors in [0, 3] {
+        tell(10, async |members| {
+            members.sponsors = sponsors;
+            members.start(0..8).await;
+            let (dice, version) = (&members.world.dice, members.version());
+            let all = incarnations(members);
+            let starve = async |process: &Process| {
+                for longest in (100..1_000).step_by(10) {
+                    sleep(dice.millis(5..=50)).await;
+                    let _pause = process.computer.pause();
+                    sleep(dice.millis(0..=longest)).await;
+                }
+            };
+            join_all(members.processes.values().map(starve)).await;
+            assert_eq!(incarnations(members), all);
+            assert!(sponsors > 0 || members.version() == version);
+        });
+    }
 }
 
 #[test]

@@ -47,11 +47,11 @@ fn a_lone_query_is_read_searched_and_answered_by_the_leader_alone() {
 #[test]
 fn searches_that_pile_up_are_shared_with_a_helper_which_also_replies() {
     let agenda = &mut idle();
-    (0..9).for_each(|_| agenda.add_search("search"));
+    (0..5).for_each(|_| agenda.add_search("search"));
     assert_eq!(step(agenda, 0), (Step::Search("search"), None));
     (0..2).for_each(|_| agenda.add_search("search"));
     assert_eq!(step(agenda, 0), (Step::Search("search"), Some(Wake::Parked(2))));
-    (0..9).for_each(|_| assert_eq!(step(agenda, 2), (Step::Search("search"), None)));
+    (0..5).for_each(|_| assert_eq!(step(agenda, 2), (Step::Search("search"), None)));
     agenda.add_task("reply", Priority::Begun);
     assert_eq!(step(agenda, 2), (Step::Task("reply"), None));
     assert_eq!([step(agenda, 2).0, step(agenda, 0).0], [Step::Park, Step::Listen]);

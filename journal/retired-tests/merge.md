@@ -1,0 +1,10 @@
+# Tests that changed when the round's branches were merged
+
+Each failed in the first full run, and was changed by someone who had not written the code that it tests, but for the last.
+
+| Test | Change | Why |
+|---|---|---|
+| The five of `membership/detection.rs` that use `evicts`, and `a_starved_machine_evicts_nobody` | Run without sponsors, where the roster's version must still be exact, and with three. Both now check that every other process keeps its incarnation | Changes of sponsors make versions too. They had run without sponsors. Seeds and time limits are the same |
+| `only_the_owner_is_believed_to_lack_a_text_index` | Retired | It faked the reply of a follower older than the last release. A follower now leaves such a query to its owner, which another test checks |
+| `the_example_shows_every_setting_of_a_node_with_a_valid_value` | Leaves out hidden flags | `--lease` is there only to give its error |
+| `searches_that_pile_up_are_shared_with_a_helper_which_also_replies` | Five searches, not nine | [The threshold](../search-threads.md) was halved. It still checks both sides of it |
