@@ -1,10 +1,9 @@
 # Reminders that a wrong clock had dated held up a purge
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** broken promise
 - **Found by:** an independent check of the promises
-- **Test:** `a_far_reminder_is_hurried_unless_it_was_left_by_the_clock_that_still_runs` in `crates/ownership/src/registry/sweep_order.rs`
-- **Left:** Behind 900 such names on one restarted node, with a `--purge-within` of 20 s, a purge can still take more than twice its deadline.
+- **Test:** `reminders_that_a_wrong_clock_has_dated_hold_up_no_purge` in `testing/simulation/tests/scenarios/many_names.rs`
 
 ## How it showed
 
@@ -15,23 +14,49 @@ The deadline was 86 s, which a wrong clock may at most double. The delay grew wi
 
 A sweep does visit a reminder that lies further ahead than any purge waits. But it took that for work that can wait, of which it does eight at a time.
 
+Hurrying such reminders was not enough, since a sweep's order and its haste were two rules that disagreed. A misdated reminder ranks with the markers of a lost node, which were not hurried.
+It passed them only while 36 or more names were hurried. So the last few of any backlog fell back behind those markers.
+
+A trace of the scenario, which has 900 names, showed that. The purge was due by about 182 s.
+
+| Sweep began at | Hurried | Visits at once | Names ahead of the last |
+|--:|--:|--:|--:|
+| 111 s | 205 | 51 | 201 |
+| 131 s | 82 | 20 | 78 |
+| 149 s | 13 | 8 | 92 |
+| 169 s | 27 | 8 | 61 |
+
+No rule of the sweep depends on sponsors. They presumably change only the timing, and so which names are among the last few.
+
 ## Fix
 
 Such a reminder is hurried as due work is, unless this node has left it or seen to it. What a node knows from before its clock was set back does not count.
-
 The script's segment then went after 11 s, in one run.
+
+And a sweep has one order. To hurry a visit is to hurry all that come before it, and they all count towards the sweep's width.
 
 ## What failed
 
-The first fix also moved such reminders ahead of the markers that a lost node had left. Reminders for receipts lie that far ahead by right, so they then came before tails that waited to be indexed.
+The first fix moved such reminders ahead of the markers that a lost node had left. Reminders for receipts lie that far ahead by right, so they then came before tails that waited to be indexed.
 `visits_get_a_place_in_the_order_in_which_they_began_to_wait` caught it.
 
-The second kept the order, and only hurried them. The script passed, but the scenario failed: markers that wait for their turns filled the sweep's width. So they go first just when they are enough to widen it.
-A few of them can still wait behind the markers of a lost node, as in [purges_take_longer](purges_take_longer.md).
+The second kept the order, and only hurried them. The script passed, but the scenario failed: markers that wait for their turns filled the sweep's width.
 
-[A scenario with 900 names](../prototypes/misdated-reminders-scenario.patch) fails without the fix. With it, it passes if nodes have no sponsors, and **still fails with three**. The cause was not traced.
-A sweep makes at most 64 visits at once, so that many names may be late under a right clock too. The scenario applies to the commit that added it here. It is not among the tests, which run both ways, since it can be expected neither to pass nor to fail.
+The third moved them ahead just when they were enough to widen the sweep. The scenario passed without sponsors and failed with three, as traced above. A wrong guess was that 64 visits at once are too few for 900 names.
+
+These were then compared, in one run each of the scenario's restart.
+
+| Rule | Scenario | The last name's visit, with three sponsors; with none | The test of order |
+|---|---|---|---|
+| Hurried names always go first | passes | 152 s; 119 s | fails |
+| Hurried names and the others go side by side | passes | not comparable: the first sweep came to it | fails |
+| **All before a hurried name are hurried** | passes | 123 s; 135 s | passes |
+| The same, in one or two rounds instead of four | passes | 123 s; 133 s | passes |
 
 ## Cost
 
-After a restart, reminders that rightly lie far ahead are visited up to 64 at a time. They are no more visits than before.
+After a restart, reminders that rightly lie far ahead are visited up to 64 at a time, and so are the markers that rank before them. They are no more visits than before.
+A sweep that finds no such reminder is as it was. The effect on queries was not measured.
+
+The trace also showed that in the later sweeps about half of the visits were for reminders that the census had left, mostly on names that had just been visited. That was not changed.
+Enough names still make any purge late, as in [purges_take_longer](purges_take_longer.md).

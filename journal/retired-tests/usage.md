@@ -21,4 +21,4 @@
 | `a_backup_of_one_tenant_after_an_upgrade_leaves_the_others_free_to_delete`, `the_original_cluster_may_restore_before_its_first_backup_after_an_upgrade`, `a_namespace_that_the_first_backup_after_an_upgrade_could_not_read_may_be_replaced` | Had never passed. Their stories now run on a release's archive, as `deletions_and_restores_between_backups_of_some_tenants_stop_none` and `a_namespace_that_the_last_backup_could_not_read_may_be_replaced` | The same |
 | The simulation's reference for `Hybrid` | Tied rows share a rank | [So does the product](../fusion-ties-and-small-gaps.md). It still compares the whole order |
 | `a_revoked_key_does_not_make_a_poll_say_that_a_finished_copy_has_failed` | Also checks the poll's `token` and `type` | Stricter |
-| `reminders_that_a_wrong_clock_has_dated_hold_up_no_purge` | New, and moved to a patch unchanged | It [still fails with sponsors](../bugs/reminders_delay_purge.md), so that bug stays open in part |
+| `reminders_that_a_wrong_clock_has_dated_hold_up_no_purge` | Moved to a patch for a while, and back unchanged | It failed with sponsors until [its bug](../bugs/reminders_delay_purge.md) was fixed |

@@ -106,19 +106,14 @@ impl Sweeper {
         let shortest = MIN_SWEEP_TIME.max(settings.grace * MIN_SWEEP_PAUSES);
         let (count, end) =
             (namespaces.len(), host.now() + shortest.max(settings.collect_within() / 4));
-        let (hurried, turns) = (self.find_hurried(&namespaces), &Semaphore::new(CONCURRENT_SWEEPS));
-        let due = hurried.iter().filter(|it| **it).count();
-        let visit = |(is_hurried, (name, markers))| async move {
-            let _turn = if is_hurried { None } else { Some(turns.acquire().await) };
+        let (hurried, turns) =
+            (self.count_hurried(&namespaces), &Semaphore::new(CONCURRENT_SWEEPS));
+        let visit = |(place, (name, markers))| async move {
+            let _turn = if place < hurried { None } else { Some(turns.acquire().await) };
             host.now() < end && self.visit_anywhere(name, markers).await
         };
-        let width = (due / ROUNDS_FOR_DUE_WORK).clamp(CONCURRENT_SWEEPS, MAX_CONCURRENT_VISITS);
-        let mut ordered = Vec::from_iter(hurried.into_iter().zip(namespaces));
-        if width > CONCURRENT_SWEEPS {
-            // The others would fill that width while they wait for their turns.
-            ordered.sort_by_key(|(is_hurried, _)| !is_hurried);
-        }
-        let visits = stream::iter(ordered).map(visit).buffer_unordered(width);
+        let width = (hurried / ROUNDS_FOR_DUE_WORK).clamp(CONCURRENT_SWEEPS, MAX_CONCURRENT_VISITS);
+        let visits = stream::iter(namespaces).enumerate().map(visit).buffer_unordered(width);
         Ok(visits.filter(|is_done| ready(*is_done)).count().await == count && is_all)
     }
 
@@ -177,10 +172,12 @@ impl Sweeper {
         namespaces
     }
 
-    fn find_hurried(&self, namespaces: &[(Name, Vec<Marker>)]) -> Vec<bool> {
+    /// Visits begin in order, so to hurry one is to hurry all that come before it.
+    fn count_hurried(&self, namespaces: &[(Name, Vec<Marker>)]) -> usize {
         let (order, now) =
             (self.registry.sweep_order.lock(), self.registry.context.host.wall_time());
-        namespaces.iter().map(|(name, it)| order.is_hurried(name, it, now)).collect()
+        let last = namespaces.iter().rposition(|(name, it)| order.is_hurried(name, it, now));
+        last.map_or(0, |last| last + 1)
     }
 
     fn falls_to_us(&self, name: &Name) -> bool {

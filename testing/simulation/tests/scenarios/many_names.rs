@@ -216,3 +216,36 @@ fn a_name_that_has_only_receipts_left_is_not_opened_until_they_expire() {
         );
     });
 }
+
+#[test]
+fn reminders_that_a_wrong_clock_has_dated_hold_up_no_purge() {
+    for restarts in [true, false] {
+        let told = world::run(0, async |world| {
+            let mut plan = Plan::default();
+            (plan.nodes, plan.settings.grace) = (1, ms(2_000));
+            (plan.settings.purge_within, plan.settings.idle_release) = (ms(20_000), ms(3_000));
+            let client = Client::new(Fleet::launch(&world, plan));
+            client.fleet.settle().await;
+            client.fleet.computer(0).unwrap().set_wall_error(700_000);
+            let live_briefly = async |name: &str| {
+                write(&client, name).await;
+                client.manage("DELETE", path(name), Value::Null).await;
+            };
+            let names = Vec::from_iter((0..900).map(|number| format!("brief-{number}")));
+            join_all(names.iter().map(|name| live_briefly(name))).await;
+            write(&client, "cases").await;
+            client.await_index("cases").await;
+            client.manage("DELETE", path("cases"), Value::Null).await;
+            sleep(ms(4_000)).await;
+            if restarts {
+                client.fleet.kill(0);
+                client.fleet.start(0);
+            }
+            client.fleet.computer(0).unwrap().set_wall_error(0);
+            assert_eq!(keys_with(&client, "/cases/segments/").len(), 1);
+            sleep(2 * freshet_simulation::purge_deadline(&client.fleet.plan.settings)).await;
+            assert_eq!(keys_with(&client, "/cases/segments/"), [""; 0], "{restarts}");
+        });
+        told.unwrap();
+    }
+}
