@@ -9,8 +9,9 @@ use freshet_storage::errors::unavailable;
 use http::request::Parts as Head;
 
 use crate::authorized::Authorized;
-use crate::deferral::{Deferrals, MAX_CARRIED_BYTES, Token, finished};
+use crate::deferral::{Deferrals, Token, finished};
 use crate::forward::Request;
+use crate::holders::MAX_CARRIED_BYTES;
 use crate::identity;
 use crate::keys::quotas::Usage;
 use crate::reply::{Reply, Resend};
@@ -40,7 +41,11 @@ impl Changes<'_> {
         let (grant, host) = (&authorized.grant, &self.router.owner.host);
         let Some(rate) = grant.quotas.max_requests_per_second else { return Ok(()) };
         let usage = match &authorized.token {
-            Some(token) if !token.is_polled() => &self.deferrals.fetches,
+            // A 429 would leave its body in memory for longer.
+            Some(token) if token.has_held_body() => &self.deferrals.fetches,
+            Some(token) if !token.is_polled() => {
+                return self.deferrals.fetches.count_request(grant.tenant, rate, host.now());
+            }
             // After a 429, an older SDK's resend could pass for a duplicate of an earlier call.
             None if authorized.changes_state() && identity::is_first_by_count(&head.headers) => {
                 self.usage
@@ -80,7 +85,7 @@ impl Changes<'_> {
         let mut holders = None;
         if self.deferrals.are_all_upgraded() {
             let owner = self.router.likely_owner(&request.name);
-            holders = self.router.owner.prepare_to_defer(request, owner).await?;
+            holders = self.router.owner.bodies.prepare_to_defer(request, owner).await?;
         }
         Ok(self.deferrals.accept(request, head, holders))
     }
@@ -97,7 +102,7 @@ impl Changes<'_> {
         // An owner without `format-8` must be sent the body.
         if let Some(holders) = request.held.take_if(|_| !self.deferrals.are_all_upgraded()) {
             let deadline = arrival.received + WAIT_FOR_ROOM;
-            match owner.collect_body(request.tenant, *holders, deadline).await {
+            match owner.bodies.collect_body(request.tenant, *holders, deadline).await {
                 Ok(Some(body)) => request.body = body,
                 missing => return missing.err().unwrap_or(Error::BodyLost).into(),
             }

@@ -2,12 +2,16 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_host::Instant;
 
 use super::roster_floor;
 use super::state::{Shared, Trust};
 use crate::{ROSTER_KEY, Roster};
+
+/// These reads wait for no turn. Hurried ones would take all that a store which throttles has to give.
+const THROTTLED_SPACING: Duration = Duration::from_millis(200);
 
 pub(super) async fn run(shared: Arc<Shared>) {
     loop {
@@ -20,6 +24,9 @@ pub(super) async fn run(shared: Arc<Shared>) {
             }
             state.freshness.schedule.next_read()
         };
+        if shared.bucket.is_throttled() {
+            shared.host.sleep(THROTTLED_SPACING).await;
+        }
         let _ = shared.host.until(due, shared.reader_wanted.notified()).await;
     }
 }
@@ -80,13 +87,16 @@ pub(super) async fn read(shared: &Shared) -> bool {
     if roster.version < heard_of {
         return distrust(
             shared,
-            "a peer, its floor or a head has seen a newer one: see `freshet adopt --force`",
+            "its floor or a successor has seen a newer one: see `freshet adopt --force`",
         );
     }
     if roster.version < expected {
-        // Or else that one head is wrong, which must not stop the other namespaces.
-        shared.lock().0.expected = roster.version;
-        report("a head names an owner that joined after it: see `freshet adopt --force`");
+        // Or else that head is wrong, or that peer runs on a copy, and neither may stop a sound node.
+        let (mut state, _) = shared.lock();
+        state.expected = roster.version;
+        state.freshness.on_blind_spot();
+        drop(state);
+        report("a peer or a head knows of a newer one: see `freshet adopt --force`");
     }
     shared.take_in(sent, &roster, object.tag);
     true

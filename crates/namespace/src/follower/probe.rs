@@ -39,7 +39,7 @@ use crate::feed::Applied;
 use crate::replica::Committed;
 use crate::state::{Live, State, TailEntry};
 
-/// Each makes 70 to 90 reads, and the store's limit on requests must be left to the writes.
+/// Each makes about 40 reads, and the store's limit on requests must be left to the writes.
 /// Enough are in flight to keep that spacing when each takes two round trips.
 const PACE: Pace =
     Pace { spacing: Duration::from_millis(110), back_off: Duration::ZERO, max_in_flight: 8 };
@@ -137,13 +137,11 @@ impl Prober {
         let rest_of_epoch = known.end..known.end.epoch.next().start();
         let fed = self.knowledge.waiting.borrow().range(rest_of_epoch).count();
         let expected = known.newly_found.max(fed);
-        let look = self.lookahead.look(&self.knowledge, known.end, expected);
-        let ((mut log, head, stored_end), filled) =
-            futures::try_join!(self.read(known.end, expected), look)?;
+        let (mut log, head, filled) = self.read(known.end, expected).await?;
         check_head(&head, from)?;
         // Its seals were lost, or came after we looked.
         let next_epoch = head.recorded_ends().is_end(log.end).then(|| log.end.epoch.next().start());
-        self.check_end(&mut log, filled.max(next_epoch).max(Some(stored_end))).await?;
+        self.check_end(&mut log, next_epoch.max(Some(filled))).await?;
         self.check_recorded_ends(&head, &known, &log)?;
         // Only these were found before the head was read, and so are known to be of our generation.
         self.confirm(&known);
@@ -163,16 +161,22 @@ impl Prober {
     }
 
     /// The log from `from`, and a head that would show it if any of that had been collected.
-    /// Also how far the floor showed the log to go. That is read beside the log, since later it would
+    /// Also how far the floor and later entries showed the log to go. Those are read beside the log, since later they would
     /// count entries that came too late to matter.
     async fn read(
         &self,
         from: Position,
         expected: usize,
     ) -> Result<(Onward<Peeked>, Arc<Head>, Position), Error> {
-        let log = self.knowledge.peek(from, expected, 0);
-        let (log, head) = futures::try_join!(log, self.read_head())?;
-        Ok((log, self.read_head().await?, head.stored_end()))
+        let look = |epoch| self.lookahead.look(&self.knowledge, from, expected, epoch);
+        let heard = self.knowledge.heard.borrow().head.as_ref().map(|head| head.epoch);
+        let (epoch, log) = (heard.unwrap_or(from.epoch), self.knowledge.peek(from, expected, None));
+        let (log, head, filled) = futures::try_join!(log, self.read_head(), look(epoch))?;
+        let look_again =
+            async { if head.epoch > epoch { Box::pin(look(head.epoch)).await } else { Ok(None) } };
+        let (later_head, filled_later) = futures::try_join!(self.read_head(), look_again)?;
+        let filled = filled.max(filled_later).into_iter().fold(head.stored_end(), Position::max);
+        Ok((log, later_head, filled))
     }
 
     /// The head, unless our endpoint has come to lead to a copy of the bucket, whose log ends too soon.
@@ -192,7 +196,7 @@ impl Prober {
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
         let filled = filled.max(log.take_evidence(&context.host, name).await?);
         if Some(log.end) < filled && !log.is_cut_short() {
-            let rest = self.knowledge.peek(log.end, log.entries.len(), 0).await?;
+            let rest = self.knowledge.peek(log.end, log.entries.len(), None).await?;
             if Some(rest.end) < filled {
                 return Err(unavailable("the log ends before a slot that was filled"));
             }

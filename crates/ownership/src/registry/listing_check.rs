@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
-use freshet_host::{Instant, Share, Task};
+use freshet_host::{Instant, Share};
 use freshet_model::{Error, Name};
-use freshet_namespace::{Context, Owner};
+use freshet_namespace::Context;
 use freshet_storage::errors::report_damage;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::current_head::look_for_head;
@@ -24,10 +24,12 @@ use freshet_storage::lineage::newer_objects::{check_none_is_newer, refuse_every_
 use freshet_storage::list::list_from;
 use freshet_storage::log::Room;
 use freshet_storage::position::Position;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::transfer::claim;
+use crate::transfer::listing::{Listed, Listing, only_damage};
 
 const MAX_WAIT: Duration = Duration::from_secs(5);
 /// Before each further attempt at a claim's listing. After the last, it is left to a sweep or the census.
@@ -39,50 +41,6 @@ const ABSENT_NAME_TIME: Duration = Duration::from_secs(60);
 const MAX_ABSENT_NAMES: usize = 256;
 /// Of the listings that nobody waits for. A takeover of many namespaces must leave room for the others.
 const CONCURRENT_IN_BACKGROUND: usize = 64;
-
-type Listed = Vec<freshet_bucket::Listed>;
-
-/// The listing that runs beside a claim.
-pub(super) struct Listing {
-    listed: Task<Option<Listed>>,
-    /// `None` if no request waits for it.
-    wait_until: Option<Instant>,
-}
-
-impl Listing {
-    /// Ends the tenure, now or later, if the listing rules out the head that it began from.
-    pub async fn check(self, owner: &Owner) -> Result<(), Error> {
-        // A damaged namespace answers nothing, and its deletion is a repair.
-        if !owner.replica().documents().is_ok_and(|it| it.existing().is_ok()) {
-            return Ok(());
-        }
-        let Self { mut listed, wait_until } = self;
-        let (host, collector) = (&owner.replica().context().host, owner.collector().clone());
-        let judge = async move |listed: Option<Listed>| match listed {
-            Some(listed) => Box::pin(collector.check_history(&listed)).await,
-            None => Ok(()),
-        };
-        if let Some(deadline) = wait_until
-            && let Ok(listed) = host.until(deadline, &mut listed).await
-        {
-            return only_damage(judge(listed).await);
-        }
-        let tenure = owner.tenure().clone();
-        host.detach(async move {
-            tokio::select! {
-                biased;
-                _ = tenure.ended() => {}
-                listed = listed => drop(judge(listed).await),
-            }
-        });
-        Ok(())
-    }
-}
-
-/// A check that could not be made refuses no request.
-fn only_damage(checked: Result<(), Error>) -> Result<(), Error> {
-    checked.or_else(|error| if matches!(error, Error::Damaged(_)) { Err(error) } else { Ok(()) })
-}
 
 /// Makes one node's listings for its openings.
 pub(super) struct Lister {
@@ -128,13 +86,13 @@ impl Lister {
             loop {
                 let list = list_from(&lister.context.bucket, &name, from);
                 match lister.in_turn(wait_until.is_some(), list).await {
-                    Ok(listed) => return Some(listed),
+                    Ok(listed) => return Some(Arc::new(listed)),
                     Err(_) => lister.context.host.sleep(pauses.next()?).await,
                 }
             }
         };
         let listed = self.context.host.spawn(Share::current().scope(Box::pin(list)));
-        Listing { listed, wait_until }
+        Listing { listed: listed.shared(), wait_until }
     }
 
     /// Comes before a "not found" that rests on `found`, which is blank if it is there at all.

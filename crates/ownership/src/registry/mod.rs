@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use freshet_bucket::queue::Priority;
 use freshet_cluster::{Incarnation, Standing};
 use freshet_host::{Instant, Share};
 use freshet_model::{Error, Name};
@@ -29,7 +30,7 @@ use freshet_namespace::{
     Upstream, no_longer_owner,
 };
 use freshet_search::Purpose;
-use freshet_storage::errors::{report_damage, unavailable};
+use freshet_storage::errors::{report_damage, unavailable, unreachable};
 use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::lineage::current_head::{
     NameNote, note_used, read_current_head, read_name_note,
@@ -50,8 +51,9 @@ use crate::registry::places::{Places, Queue};
 use crate::registry::released_heads::ReleasedHeads;
 use crate::registry::successors::Successors;
 use crate::registry::sweep_order::SweepOrder;
-use crate::transfer::claim::{self, Facts};
+use crate::transfer::claim::{self, Aids, Facts};
 use crate::transfer::prepared::Prepared;
+use crate::transfer::unserved::UnservedClaims;
 
 /// Openings and endings that one call waits through before it goes back to its router.
 const MAX_WAITS: usize = 4;
@@ -97,6 +99,7 @@ pub(crate) struct Registry {
     pub passed_on: PassedOn,
     released_heads: ReleasedHeads,
     lister: Arc<Lister>,
+    unserved: UnservedClaims,
     pub sweep_order: Mutex<SweepOrder>,
     pub places: Places,
     /// Brings the controller's next releases forward.
@@ -121,6 +124,7 @@ impl Registry {
             prepared: Prepared::default(),
             successors: Successors::default(),
             passed_on: PassedOn::default(),
+            unserved: UnservedClaims::default(),
             sweep_order: Mutex::default(),
             nearly_full: Notify::new(),
             sweep_queue: Queue::default(),
@@ -303,6 +307,8 @@ impl Registry {
         if self.context.memory.is_short() {
             return Err(unavailable("this node is short of memory").into());
         }
+        // The openings that have begun must end first.
+        self.context.bucket.admit(Priority::Replay).map_err(unreachable)?;
         let (sender, receiver) = oneshot::channel();
         let (show, preview) = oneshot::channel();
         let (intent, preview) =
@@ -445,7 +451,9 @@ impl Registry {
             replica.usage().note_request();
         }
         let receipts = intent.needs_receipts.then(|| EarlyReceipts::read(context, name, head));
-        let owner = claim::take(replica, held, found, claim, intent.purpose, preview).await?;
+        let (is_sweep, unserved) = (intent.has_traces, &self.unserved);
+        let aids = Aids { preview, listing: listing.as_ref(), is_sweep, unserved };
+        let owner = claim::take(replica, held, found, claim, intent.purpose, aids).await?;
         let owner = owner.with_receipts(receipts.flatten());
         if let Some(listing) = listing {
             listing.check(&owner).await?;

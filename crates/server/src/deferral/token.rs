@@ -63,7 +63,7 @@ pub(crate) struct Token {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     Carried(Bytes),
-    /// The fields of its [`Holders`](super::Holders).
+    /// The fields of its [`Holders`](crate::holders::Holders).
     Held {
         node: Incarnation,
         id: u64,
@@ -93,6 +93,10 @@ impl Token {
                 .insert(name.parse::<HeaderName>().ok()?, HeaderValue::from_bytes(value).ok()?);
         }
         Some(head)
+    }
+
+    pub(crate) fn has_held_body(&self) -> bool {
+        matches!(self.body, Body::Held { .. })
     }
 
     /// Whether fetching it polls a copy in the background.

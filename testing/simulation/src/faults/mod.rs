@@ -43,6 +43,8 @@ pub(crate) enum Fault {
     /// Between one process and the bucket, one way or both.
     CutFromBucket,
     BucketOutage,
+    /// The bucket limits its rate of requests, often while a process crashes.
+    Throttle,
     WrongEviction,
     /// An owner is evicted and hears of it from nobody, while clients still reach it.
     Depose,
@@ -78,6 +80,8 @@ pub(crate) enum Fault {
     Maroon,
     /// They end and leave no evidence, so an operator must fence them.
     Vanish,
+    /// An owner is left alone, and may be frozen or vanish as the others come back.
+    Solitude,
     /// An old owner does not hear how its handover ended, while its successor takes a write.
     StallHandover,
     /// A follower hears nothing from the owner. This and the next three need a plan with followers.
@@ -100,7 +104,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 22] = [
+    pub(crate) const ALL: [Self; 23] = [
         Self::Crash,
         Self::CrashAll,
         Self::Stop,
@@ -109,6 +113,7 @@ impl Fault {
         Self::Partition,
         Self::CutFromBucket,
         Self::BucketOutage,
+        Self::Throttle,
         Self::WrongEviction,
         Self::Depose,
         Self::DeposeTwice,
@@ -190,6 +195,7 @@ impl Strike {
             Fault::OutdateReleasedHead => self.at_owner().outdate_released_head().await,
             Fault::Maroon => self.at_owner().maroon().await,
             Fault::Vanish => self.at_owner().vanish().await,
+            Fault::Solitude => self.at_owner().leave_alone().await,
             Fault::StallHandover => self.stall_handover().await,
             Fault::Deafen | Fault::Strand | Fault::DeafenIntoAmbush | Fault::Mislead => {
                 self.strike_follower(fault).await
@@ -235,6 +241,7 @@ impl Strike {
             }
             Fault::CutFromBucket => self.cut(place, Place::Bucket).await,
             Fault::BucketOutage => self.cut(Place::Processes, Place::Bucket).await,
+            Fault::Throttle => self.throttle().await,
             Fault::WrongEviction => world.evict(victim),
             Fault::Depose => self.depose().await,
             Fault::DeposeTwice => _ = tokio::join!(biased; self.depose(), self.strike_successor()),
@@ -268,6 +275,7 @@ impl Strike {
             | Fault::OutdateReleasedHead
             | Fault::Maroon
             | Fault::Vanish
+            | Fault::Solitude
             | Fault::StallHandover
             | Fault::PauseWithWrite => {
                 unreachable!("these are aimed")
@@ -286,6 +294,17 @@ impl Strike {
             }
             self.fleet.start(victim);
         }
+    }
+
+    async fn throttle(&self) {
+        let World { storage, dice, .. } = &**self.world();
+        storage.limit_rate(dice.pick(&[20, 50, 100, 300]), dice.chance(0.5));
+        if dice.chance(0.5) {
+            self.crash(&[self.victim]).await
+        } else {
+            self.linger().await
+        }
+        storage.limit_rate(0, false);
     }
 
     async fn stop(&self, victim: usize) {
