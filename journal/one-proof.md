@@ -43,7 +43,7 @@ Together that caused [two](bugs/lost_pulses_stop_the_cluster.md) [open](bugs/mis
 
 `a_node_that_is_led_to_a_copy_in_an_outage_stops_no_other` passed under a lease, and failed with sponsors when every clock had stood still. The misled node then had no reason to inquire, and was still choosing its sponsors.
 That swap gave the copy a newer roster. Its pings carried the version to the sound nodes, which distrusted their own roster for good, and refused to swap it. Under a lease no node had a reason to change the roster.
-So the product was wrong, and the test stays. It now runs with and without sponsors, and the planted bug `peers-roster-stops` brings the failure back.
+So the product was wrong, and the test stays. It now runs with and without sponsors. Later changes took away the swap that it rested on, so it [no longer fails](retired-tests/merge.md#planted-bugs) without the mend.
 
 `a_follower_answers_while_the_owner_is_paused_under_a_lease` did not fail because of the lease. [Its recorded failure](testers-after-format-6.md) came from a stall of the preferred node during the setup, after which the test paused a stand-in.
 It also requires that a probe answered, which needs the owner to be still a member, and its writes have no key. So a stall of half a second at the wrong moment fails it in any mode. It stays, with sponsors.

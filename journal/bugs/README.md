@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 687: 2 open, 4 partly fixed, 24 limit, 643 fixed, 11 withdrawn, 3 refuted.
+There are 687: 2 open, 3 partly fixed, 24 limit, 644 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -12,7 +12,6 @@ There are 687: 2 open, 4 partly fixed, 24 limit, 643 fixed, 11 withdrawn, 3 refu
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | open | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
 | [full_restart_under_a_limit](full_restart_under_a_limit.md) | open | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
-| [reminders_delay_purge](reminders_delay_purge.md) | partly fixed | broken promise | Reminders that a wrong clock had dated held up a purge |
 | [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an older SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [lost_last_entry](lost_last_entry.md) | limit | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
 | [missing_head](missing_head.md) | limit | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
@@ -657,6 +656,7 @@ There are 687: 2 open, 4 partly fixed, 24 limit, 643 fixed, 11 withdrawn, 3 refu
 | [refused_fetch_names_nothing](refused_fetch_names_nothing.md) | fixed | broken promise | The denial of an SDK's deletion was logged with no operation, namespace or actor |
 | [refused_write_makes_typo_match](refused_write_makes_typo_match.md) | fixed | broken promise | A refused request made a mistyped name match |
 | [rekey_matches_nothing](rekey_matches_nothing.md) | fixed | broken promise | A mistyped `--rekey` was ignored |
+| [reminders_delay_purge](reminders_delay_purge.md) | fixed | broken promise | Reminders that a wrong clock had dated held up a purge |
 | [removed_hold_blocks_erasure](removed_hold_blocks_erasure.md) | fixed | broken promise | After a hold was removed by hand, its source's purge never ended |
 | [resent_update_describes_the_present](resent_update_describes_the_present.md) | fixed | broken promise | The resend of a keyed update of a schema or of settings did not get its first answer |
 | [restart_ends_wait_for_restores_put](restart_ends_wait_for_restores_put.md) | fixed | broken promise | A restart in good order ended a purge's wait for a killed restore's PUT |

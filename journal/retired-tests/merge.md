@@ -8,3 +8,10 @@ Each failed in the first full run, and was changed by someone who had not writte
 | `only_the_owner_is_believed_to_lack_a_text_index` | Retired | It faked the reply of a follower older than the last release. A follower now leaves such a query to its owner, which another test checks |
 | `the_example_shows_every_setting_of_a_node_with_a_valid_value` | Leaves out hidden flags | `--lease` is there only to give its error |
 | `searches_that_pile_up_are_shared_with_a_helper_which_also_replies` | Five searches, not nine | [The threshold](../search-threads.md) was halved. It still checks both sides of it |
+
+## Planted bugs
+
+| Bug | Change | Why |
+|---|---|---|
+| `accept-before-stop` | Retired | It does no harm now. Under a lease, an old owner answered through its swap without asking, and only its stop ended that. Now each such answer needs the successor's word. Seed 9 used to catch it, and none of 400 did |
+| `peers-roster-stops` | Retired, and **a gap** | It was planted in this round. In the merged code none of the 20 scenarios of absences and other stores fails with it. The guard, `hear_from_peer`, stays and has no test that fails without it |

@@ -20,7 +20,7 @@ use freshet_storage::errors::unreachable;
 use freshet_storage::{key_trial, paths};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as AsyncMutex, Notify};
+use tokio::sync::{Mutex as AsyncMutex, Notify, OnceCell};
 
 /// How often leases are renewed ahead of requests, and revocations are looked for.
 pub const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -121,10 +121,14 @@ impl CustomerKeys {
             self.is_within(RENEW_AFTER, *sent) && objects.binary_search(object).is_ok()
         });
         objects.retain(|object| !reads.contains_key(object));
+        let trial = &OnceCell::new();
         let read = |object: String| async move {
             let sent = self.host.now();
-            // One that has gone was replaced by newer objects.
-            self.probe(key, &object).await.map(|_| (object, sent))
+            // One that has gone says nothing of the key. It was replaced, or its rows are in another copy.
+            if !self.probe(key, &object).await? {
+                trial.get_or_try_init(|| self.try_writing(key)).await?;
+            }
+            Ok((object, sent))
         };
         let mut outcomes = stream::iter(objects).map(read).buffer_unordered(CONCURRENT_READS);
         while let Some(outcome) = outcomes.next().await {

@@ -201,6 +201,8 @@ async fn a_key_to_all_tenants_picks_one_by_a_full_name_or_a_header_and_no_other_
         );
     }
     assert_eq!(rows(&desk.clone().with_header("freshet-tenant", "acme"), "a").await, Err(400));
+    let twice = desk.clone().with_header("freshet-tenant", &acme.id);
+    assert_eq!(rows(&twice.with_header("freshet-tenant", &acme.id), "a").await, Err(400));
 }
 
 #[tokio::test]

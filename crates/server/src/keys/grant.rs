@@ -214,8 +214,12 @@ impl Grant {
 
     /// The same within the tenant that the request's [`TENANT_HEADER`] names, if it has one.
     pub(crate) fn narrowed_by(self: Arc<Self>, headers: &HeaderMap) -> Result<Arc<Self>, Error> {
-        let Some(header) = headers.get(TENANT_HEADER) else { return Ok(self) };
-        let id: TenantId = header.to_str().unwrap_or("").parse()?;
+        if !headers.contains_key(TENANT_HEADER) {
+            return Ok(self);
+        }
+        // Several are one list, which is no id. So a client cannot put its own before a gateway's.
+        let values = headers.get_all(TENANT_HEADER).iter().map(|it| it.to_str().unwrap_or(""));
+        let id: TenantId = Vec::from_iter(values).join(",").parse()?;
         if self.prefixes != [""] {
             return Err(forbidden());
         }

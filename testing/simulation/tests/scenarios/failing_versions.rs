@@ -131,6 +131,27 @@ fn a_node_that_has_just_started_serves_nothing_and_deletes_it_once_the_store_say
 }
 
 #[test]
+fn a_revocation_is_noticed_though_the_first_copy_of_the_only_entry_is_lost() {
+    tell(
+        |plan| (plan.nodes, plan.indexers) = (1, 0),
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            assert_eq!(put(client, 1).await, 200);
+            let entry = format!("namespaces/{OTHER}/log/0000000001/000000000000");
+            assert!(storage.read(&entry).is_some());
+            storage.overwrite_one(&entry, None);
+            sleep(MINUTE).await;
+            assert_eq!(query(client).await, 200);
+            storage.set_revoked("k", true);
+            sleep(MINUTE).await;
+            assert_eq!(query(client).await, 424);
+            storage.set_revoked("k", false);
+            sleep(MINUTE).await;
+        },
+    );
+}
+
+#[test]
 fn heavy_throttling_of_its_segments_gets_no_request_a_424() {
     tell(
         |plan| plan.nodes = 1,
