@@ -16,6 +16,7 @@ The testers and reviewers that these pages mention were language models.
 - [Every bug since `2dae3d4`](bugs/README.md), and [earlier bugs found by the checks](bugs.md)
 - [The cases that first showed the bugs, run together](first-cases.md)
 - [Tests that were changed](changed-tests.md), and [those that went with the lease and the inquiry](retired-tests/proof.md)
+- [A second reading of every test that changed since `78f40ed8`](retired-tests/README.md)
 - [Tests without their fixes](tests-without-their-fixes.md)
 - [Where the documents contradicted each other](contradictions.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
