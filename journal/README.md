@@ -44,12 +44,14 @@ The testers and reviewers that these pages mention were language models.
 - [Hedging, retries and time limits](hedging.md)
 - [Deadly requests: deleting the witnesses](deadly-requests.md)
 - [A full link to the bucket](full-links.md)
+- [A store that limits its rate, and cheap takeovers](throttling.md)
 - [Suspicions, and what came of them](suspicions.md)
 - [A search for deadly requests](deadly-requests.md)
 
 ## Segments and their life
 - [Formats that can change](formats.md)
 - [One format at run time](one-format.md)
+- [A quicker release build: not reached](build-time.md)
 - [Folding, merging and publishing](publishing.md)
 - [What ingestion costs, and folding small tails late](late-folds.md)
 - [A budget of PUTs for many busy namespaces](put-budget.md)
@@ -119,6 +121,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [What a query costs apart from its search](request-overhead.md)
 - [The allocator](allocator.md)
 - [Which thread runs a query](network-threads.md)
+- [Fewer wake-ups, and searches away from the sockets](search-threads.md)
 - [A long search uses idle cores](idle-cores.md)
 - [A query's cost outside its search](query-overhead.md)
 - [Where the headline's CPU and its slowest queries go](headline-gap.md)
