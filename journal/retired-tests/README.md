@@ -2,7 +2,7 @@
 
 The reader was a language model that wrote none of the changes. It read the differences in all test code, models, planted
 bugs, counted costs and `scripts/test`, and compared the names of the tests before and after. **It built nothing and ran no
-test,** so no mend below has been tried. The authors' lists are the other files in this folder.
+test,** so no mend below has been tried. It read up to `65cc615a`. The authors' lists are the other files in this folder.
 
 - **Withdrawn:** a decision withdrew the promise, or deleted the mechanism.
 - **As strict:** the test that replaces it asks as much, or more.
@@ -80,7 +80,7 @@ The worst come first. Scenarios are in `testing/simulation/tests/scenarios`.
 |---|---|---|
 | The limits in `throttling.rs` | Looser: 4 | Above |
 | The new load in `throttled_store.rs` went from 60 namespaces and 40 writes a second to 150 and 25 | Not shown to be as strict. The same commit began to require that the limit is met. Its bound of 1.2 counts only refusals, so it cannot fail where the store queues | Run both loads. Compare the requests that arrive with the limit, for a queue too |
-| `service_is_whole_soon_after_every_process_is_killed_under_a_limit` became an expected failure | As strict. It keeps its 20 s, and its bug is open | Fix the bug |
+| `service_is_whole_soon_after_every_process_is_killed_under_a_limit` became an expected failure | It keeps its 20 s, and its bug is open. But it is now excused from "the limit was never met", so its slow recovery may not be the limit's doing | Count the refusals until service is whole, and require some in every run. Run it once with no limit, and fix the bug |
 | The counted costs, and a pause of 1 ms before the rig's audits | Looser: 8. The other rises are those of a roll call | Above |
 | `approximate_searches_keep_their_recall_and_their_pages_fit_together` | Looser: 9 | Above |
 | `writers_at_the_backlog_limit_are_refused_at_once_before_and_after_a_takeover` now always excuses an evicted owner's 503 | Withdrawn. It did so without a lease, and that is a stated limit | None |
