@@ -11,7 +11,8 @@ use bytes::Bytes;
 use freshet_bucket::{Listed, MemoryStore, Object, Precondition, Store, StoreError, Tag};
 use freshet_cache::{Accepted, Disk, FileName, NewFile, Read};
 use freshet_cluster::{CallError, Callee, Member, Role, Secret, Service, Transport};
-use freshet_host::{Instant, Lane, Machine};
+use freshet_host::{Instant, Lane, Machine, Share};
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -20,6 +21,8 @@ use crate::meter::Meter;
 pub struct CountingMachine {
     pub machine: Arc<dyn Machine>,
     pub role: Role,
+    /// Otherwise a node's first audit of recall never ends, and so no other begins.
+    pub has_audits: bool,
     pub meter: Arc<Meter>,
 }
 
@@ -51,6 +54,10 @@ impl Machine for CountingMachine {
             return std::thread::scope(|scope| drop(scope.spawn(work)));
         }
         self.meter.add("thread_changes", usize::from(lane != Lane::Brief));
+        if !self.has_audits && Share::current() == Share::new(Share::current().tenant, "") {
+            // Only audits run under the empty name.
+            return self.machine.spawn(Box::pin(std::future::pending().map(|()| work())));
+        }
         if lane == Lane::Query {
             // An audit of recall begins there. If it took no time, one would fit into each roll call.
             let pause = self.machine.sleep(Duration::from_millis(1));
