@@ -2,7 +2,7 @@
 
 The reader was a language model that wrote none of the changes. It read the differences in all test code, models, planted
 bugs, counted costs and `scripts/test`, and compared the names of the tests before and after. **It built nothing and ran no
-test,** so no mend below has been tried. It read up to `65cc615a`. The authors' lists are the other files in this folder.
+test,** so its mends were untried. [What came of them](#what-came-of-the-mends) is below. It read up to `65cc615a`. The authors' lists are the other files in this folder.
 
 - **Withdrawn:** a decision withdrew the promise, or deleted the mechanism.
 - **As strict:** the test that replaces it asks as much, or more.
@@ -73,6 +73,32 @@ The worst come first. Scenarios are in `testing/simulation/tests/scenarios`.
 | 10 | `a_late_purge_does_not_end_the_history_that_came_after_its_resend` in `repeats.rs` | A count of 2 after an applied 1, with nothing between, was answered. That step was deleted, though W19 still promises a 200 | Restore `for retry_count in [1, 2]`. Or assert the unknown outcome, and except purges in W19 and the manual |
 | 11 | `a_duplicate_deletion_whose_receipt_is_lost_spares_the_next_namespace` in `receipts.rs` | The twin with a key also comes on a closed connection now. Only the one with no header had to | With a key, keep `assert_eq!(delete().await, Attempt::Unknown)` |
 | 12 | `a_refused_declaration_takes_effect_if_it_is_repeated`, once in `repeats.rs` | It asserted a 200, which is still promised. No ordinary story changes a schema | Restore it with `repeat_refused_declaration`, and expect `(200, false)` of the drop |
+
+## What came of the mends
+
+Another model applied them, and ran each mended test once. A restored test that failed stays in its strict form, as an expected
+failure beside the form that passes. The reader has not checked these changes.
+
+| | State | Result |
+|--:|---|---|
+| 1 | Mended, apart from this pass | The test is back in `many_names.rs`, and [its bug](../bugs/reminders_delay_purge.md) is fixed |
+| 2 | Open bug: [endpoint_leads_to_copy](../bugs/endpoint_leads_to_copy.md) | With no lag, seed 3 acknowledges a write on the copy |
+| 3 | Still looser | Not part of this pass |
+| 4 | Open bug: [throttle_misses_its_bounds](../bugs/throttle_misses_its_bounds.md) | Three cases of five that refuse, and one of two that queue, hold the first bounds. The others have four expected failures |
+| 5 | Mended | It passes with `78f40ed8`, and with this build less its newest feature. A first run, with `RUST_BACKTRACE=1`, failed because a backtrace pushed the older node's refusal out of the lines that the test reads |
+| 6 | Mended | The five scenarios and the five modules' 34 tests pass with no sponsors. The other tests of real processes run only with three |
+| 7 | Mended | Each case passes with 0 and with 3. A second test runs the sample of pairs with the other choice |
+| 8 | Mended | No audit ends in that case. It reads 74 KB in 1.22 rounds |
+| 9 | Mended | Both hold 0.99. On several threads, plain `ANN` found all 3,552 rows |
+| 10 | Open bug: [purge_resend_told_unknown](../bugs/purge_resend_told_unknown.md) | The count of 2 gets an unknown outcome |
+| 11 | Mended | The twin with a key comes on an open connection, and then on a closed one |
+| 12 | Mended | Both the declaration and the drop take effect |
+
+The mends of the next table that have no number were not applied. All of `throttled_store.rs` was run as it is, and passes, with
+its one expected failure.
+
+One test that nobody had changed failed beside these: `an_idle_node_answers_a_query_whose_reads_take_twenty_seconds` in `links.rs`
+got a 429 after 79 ms. It seems that the throttle takes a narrow link for a queue, and that a query's own reads then get its later ones refused.
 
 ## Not listed by its author
 

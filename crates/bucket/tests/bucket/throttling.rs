@@ -66,40 +66,98 @@ async fn calm_start(processes: usize) -> (Arc<Scripted>, Vec<Bucket>) {
     (store, buckets)
 }
 
+/// Overloads a store that refuses. Gives the requests asked over those served, and each process's reads in a second.
+async fn share(processes: usize, per_second: u32) -> (f64, Vec<u64>) {
+    let (store, buckets) = calm_start(processes).await;
+    let (served, began) = (limit(&store, per_second, false), store.host.now());
+    let reads = join_all(buckets.iter().map(|it| read_for(&store, it, 100, ms(60_000)))).await;
+    let possible = f64::from(per_second) * (store.host.now() - began).as_secs_f64();
+    let (asked, served) = (take(&store.gets) as f64, take(&served) as f64);
+    let (excess, used) = (asked / served, served / possible);
+    println!("limit {per_second}: asked {excess:.2} of served, used {used:.2}, {reads:?}");
+    assert!(used > 0.9);
+    assert!(reads.iter().all(|it| *it > u64::from(per_second) / processes as u64 / 8));
+    (excess, reads)
+}
+
+fn are_within_a_factor_of_three(reads: &[u64]) -> bool {
+    reads.iter().all(|one| reads.iter().all(|other| *one < 3 * other))
+}
+
 #[tokio::test(start_paused = true)]
 async fn processes_ask_for_little_more_than_is_served_and_share_it() {
-    // The last leaves each process only twice its least rate.
-    let cases = [(1, 100, 1.12), (4, 700, 1.12), (16, 3_000, 1.12), (4, 180, 1.2), (6, 180, 1.3)];
-    for (processes, per_second, most_excess) in cases {
-        let (store, buckets) = calm_start(processes).await;
-        let (served, began) = (limit(&store, per_second, false), store.host.now());
-        let reads = join_all(buckets.iter().map(|it| read_for(&store, it, 100, ms(60_000)))).await;
-        let possible = f64::from(per_second) * (store.host.now() - began).as_secs_f64();
-        let (asked, served) = (take(&store.gets) as f64, take(&served) as f64);
-        let (excess, used) = (asked / served, served / possible);
-        println!("limit {per_second}: asked {excess:.2} of served, used {used:.2}, {reads:?}");
-        assert!(excess < most_excess && used > 0.9);
-        assert!(reads.iter().all(|it| *it > u64::from(per_second) / processes as u64 / 8));
+    for (processes, per_second, most_excess) in [(1, 100, 1.12), (4, 700, 1.12), (4, 180, 1.2)] {
+        let (excess, reads) = share(processes, per_second).await;
+        assert!(excess < most_excess && are_within_a_factor_of_three(&reads));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_queue_in_the_store_is_drained_and_kept_short() {
-    for (per_second, most) in [(700, ms(500)), (180, ms(1_200))] {
-        let (store, buckets) = calm_start(4).await;
-        let served = limit(&store, per_second, true);
-        let load = join_all(buckets.iter().map(|it| read_for(&store, it, 200, ms(90_000))));
-        let sample = async |second: u32| {
-            store.host.sleep(ms(1_000) * second).await;
-            store.timed(buckets[0].get_once("roster")).await.1
-        };
-        let (_, mut delays) = tokio::join!(load, join_all((20..80).map(sample)));
-        delays.sort();
-        let used = take(&served) as f64 / 90.0 / f64::from(per_second);
-        println!("limit {per_second}: used {used:.2}, delays {:?} to {:?}", delays[30], delays[59]);
-        // With no limit, the 800 callers would keep it at 1.1 s and 4.4 s.
-        assert!(used > 0.9 && delays[30] < most);
+async fn many_processes_ask_for_little_more_than_is_served_and_none_starves() {
+    // The last leaves each process only twice its least rate.
+    for (processes, per_second, most_excess) in [(16, 3_000, 1.12), (6, 180, 1.3)] {
+        assert!(share(processes, per_second).await.0 < most_excess);
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug throttle_misses_its_bounds")]
+async fn processes_near_their_least_rate_ask_for_at_most_a_fifth_more_than_is_served() {
+    let (excess, _) = share(6, 180).await;
+    assert!(excess < 1.2, "known bug throttle_misses_its_bounds: {excess}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug throttle_misses_its_bounds")]
+async fn processes_near_their_least_rate_get_like_shares() {
+    let (_, reads) = share(6, 180).await;
+    assert!(
+        are_within_a_factor_of_three(&reads),
+        "known bug throttle_misses_its_bounds: {reads:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug throttle_misses_its_bounds")]
+async fn sixteen_processes_get_like_shares() {
+    let (_, reads) = share(16, 3_000).await;
+    assert!(
+        are_within_a_factor_of_three(&reads),
+        "known bug throttle_misses_its_bounds: {reads:?}"
+    );
+}
+
+/// Overloads a store that queues. Gives the median and the worst delay of a read of the roster.
+async fn delays_in_a_queue(per_second: u32) -> (Duration, Duration) {
+    let (store, buckets) = calm_start(4).await;
+    let served = limit(&store, per_second, true);
+    let load = join_all(buckets.iter().map(|it| read_for(&store, it, 200, ms(90_000))));
+    let sample = async |second: u32| {
+        store.host.sleep(ms(1_000) * second).await;
+        store.timed(buckets[0].get_once("roster")).await.1
+    };
+    let (_, mut delays) = tokio::join!(load, join_all((20..80).map(sample)));
+    delays.sort();
+    let used = take(&served) as f64 / 90.0 / f64::from(per_second);
+    println!("limit {per_second}: used {used:.2}, delays {:?} to {:?}", delays[30], delays[59]);
+    assert!(used > 0.9);
+    (delays[30], delays[59])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_in_the_store_is_drained_and_kept_short() {
+    // With no limit, the 800 callers would keep it at 1.1 s and 4.4 s.
+    let (median, worst) = delays_in_a_queue(700).await;
+    assert!(median < ms(500) && worst < ms(1_500));
+    assert!(delays_in_a_queue(180).await.0 < ms(1_200));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug throttle_misses_its_bounds")]
+async fn a_queue_is_kept_as_short_under_a_low_limit() {
+    let (median, worst) = delays_in_a_queue(180).await;
+    let is_short = median < ms(600) && worst < ms(1_500);
+    assert!(is_short, "known bug throttle_misses_its_bounds: {median:?} to {worst:?}");
 }
 
 #[tokio::test(start_paused = true)]

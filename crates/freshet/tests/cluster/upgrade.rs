@@ -54,6 +54,10 @@ fn text(id: u64, version: u64) -> String {
 
 fn batch_with_text(table: &Table, ids: impl Iterator<Item = u64>, version: u64) -> Value {
     let mut batch = table.batch(ids, version);
+    if table.name.ends_with(['0', '3', '6']) {
+        // The newest format logs these in 16 bits, which hold the table's numbers exactly.
+        batch["schema"] = json!({"vector": {"type": "[8]f16", "ann": true}});
+    }
     for row in batch["upsert_rows"].as_array_mut().unwrap() {
         row["text"] = json!(text(row["id"].as_u64().unwrap(), version));
     }
@@ -165,7 +169,8 @@ async fn upgrade(cluster: &Cluster, load: &Load, older: &str) {
 
     load.roll(cluster, &[NODES, 2, 1, 0], BINARY).await;
     assert!(tool(cluster, enable).await.ok().stdout.contains(&format!("{NEWEST}: on")));
-    load.until_all_are_served().await;
+    let is_written = async || !objects_of_newest_format(cluster).await.is_empty();
+    until_true("an object has the newest format", is_written).await;
 
     let latecomer = cluster.define_node(&[]).unwrap();
     latecomer.set_binary(older);
@@ -190,6 +195,8 @@ async fn a_cluster_is_upgraded_rolled_back_and_upgraded_again_without_a_failed_r
     let (tables, ()) = tokio::join!(tenants, upgrade(&cluster, &load, &older));
     println!("{} writes were read back", load.rounds.iter().map(Cell::get).sum::<u64>());
 
+    let unread = tool_of_build(&older, &cluster, "verify", "").await.failed("0 damaged and 3 not");
+    assert!(unread.stdout.contains("written by a newer version"), "{unread:?}");
     let archive = Folder::new();
     let backup = format!("backup --to {}", archive.0.path().display());
     tool_of_build(&older, &cluster, &backup, "").await.failed("which this build lacks");

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_format::encoding;
 use freshet_model::{
     Aggregate, Answer, AttributeId, Cursor, Curve, Effort, Field, Filter, Output, Query, Ranking,
-    Row, Scalar, ScalarType, Score, Term, Value, Vector, VectorId,
+    RecallTarget, Row, Scalar, ScalarType, Score, Term, Value, Vector, VectorId,
 };
 use freshet_search::{Counting, Merged, PartSearch, Partial, Seat, Statistics};
 use rand::rngs::StdRng;
@@ -215,7 +215,8 @@ fn approximate_searches_keep_their_recall_and_their_pages_fit_together() {
     let mut found = 0;
     for vector in &vectors {
         let deep = ids(parts.query(&nearest(vector, Effort::Page, None, 0, 30)));
-        found += deep
+        let plain = nearest(vector, Effort::Target(RecallTarget::HIGHEST), None, 0, 30);
+        found += ids(parts.query(&plain))
             .intersection(&ids(whole.query(&nearest(vector, Effort::Exact, None, 0, 30))))
             .count();
         let pages = [0, 10, 20]

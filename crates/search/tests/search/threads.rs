@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use freshet_format::{Block, BlockKey, BlockSource, ObjectId, Tier};
 use freshet_governor::{Crew, with_crew};
-use freshet_model::{Answer, Cursor, Effort, Output, Query, Ranking, ScalarType, Vector, VectorId};
+use freshet_model::{
+    Answer, Cursor, Effort, Output, Query, Ranking, RecallTarget, ScalarType, Vector, VectorId,
+};
 use freshet_search::{Search, SegmentInfo};
 use freshet_vector::RowCounts;
 use rand::RngExt;
@@ -111,6 +113,7 @@ fn noisy_table() -> (Generator, Table, Vec<Vector>) {
 fn a_vector_search_finds_the_same_rows_on_several_threads_which_share_its_bound() {
     let (mut generator, table, vectors) = noisy_table();
     let (mut runs, mut measured) = (0, [0, 0]);
+    let (mut found, mut wanted) = (0, 0);
     for (number, vector) in vectors.into_iter().enumerate() {
         let (attribute, exact) = (VectorId::FIRST, number % 50 == 0);
         let filter = (number % 3 == 0).then(|| generator.filter(0, field(0)));
@@ -118,6 +121,16 @@ fn a_vector_search_finds_the_same_rows_on_several_threads_which_share_its_bound(
         let ranking = Ranking::Nearest { attribute, vector, effort, after: None };
         let mut query = rows(filter, ranking, generator.pick(&[1, 10, 10, 100]));
         runs += check(&table, &query);
+
+        // Pages are exact. Plain `ANN` may miss rows, but no more for sharing its bound.
+        let (mut plain, truth) = (query.clone(), answer(&table, Tier::Memory, &query).into_rows());
+        if let Output::Rows { ranking: Ranking::Nearest { effort, .. }, .. } = &mut plain.output {
+            *effort = Effort::Target(RecallTarget::HIGHEST);
+        }
+        let crew = Eager { threads: 3, runs: 0.into() };
+        let shared = with_crew(&crew, || answer(&table, Tier::Memory, &plain)).unwrap().into_rows();
+        found += truth.iter().filter(|it| shared.contains(it)).count();
+        wanted += truth.len();
 
         let count = |search: &dyn Fn() -> Option<Answer>| {
             let before = RowCounts::of_this_thread();
@@ -138,7 +151,8 @@ fn a_vector_search_finds_the_same_rows_on_several_threads_which_share_its_bound(
             runs += check(&table, &query);
         }
     }
-    println!("{runs} {measured:?}");
+    println!("{runs} {measured:?}, and plain searches found {found} of {wanted}");
+    assert!(found * 100 >= wanted * 99, "{found} of {wanted}");
     // Four searches that each kept a bound of its own would measure over three times as many rows.
     assert!(runs > 1_400 && measured[1] < 5 * measured[0] / 2, "{runs} {measured:?}");
 }

@@ -70,24 +70,36 @@ fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_only_once_a_round_tri
     });
 }
 
+/// Switches the endpoint, `lag` after a write, to a copy that lacks it but has the latest pulse.
+/// Says whether the next write is acknowledged.
+async fn switch_after_a_write(client: &Client, lag: Duration) -> bool {
+    let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
+    let copy = storage.copy();
+    succeed(client, owner, remove(2)).await;
+    sleep(lag).await;
+    for (key, body) in storage.objects.contents() {
+        if key.starts_with("roster") {
+            copy.put(&key, body, freshet_bucket::Precondition::None).await.unwrap();
+        }
+    }
+    storage.lead_to(owner, copy);
+    is_acknowledged(client, owner).await
+}
+
 #[test]
 fn no_write_is_acknowledged_on_a_copy_that_has_the_pulse_but_lacks_the_last_entry() {
-    // Any sooner, a hedge of the floor's last swap could land in the copy, and bring that up to date.
     for lag in [ROUND_TRIP + ms(1), ms(1_500)] {
-        tell(with_sponsors, async |client| {
-            let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
-            let copy = storage.copy();
-            succeed(client, owner, remove(2)).await;
-            sleep(lag).await;
-            for (key, body) in storage.objects.contents() {
-                if key.starts_with("roster") {
-                    copy.put(&key, body, freshet_bucket::Precondition::None).await.unwrap();
-                }
-            }
-            storage.lead_to(owner, copy);
-            assert!(!is_acknowledged(client, owner).await);
-        });
+        tell(with_sponsors, async |client| assert!(!switch_after_a_write(client, lag).await));
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug endpoint_leads_to_copy")]
+fn no_write_is_acknowledged_on_a_copy_that_is_reached_just_after_the_entry_that_it_lacks() {
+    tell(with_sponsors, async |client| {
+        let is_lost = switch_after_a_write(client, ms(0)).await;
+        assert!(!is_lost, "known bug endpoint_leads_to_copy");
+    });
 }
 
 /// Switches the endpoint to an old copy while `hindrance` keeps a write's PUTs out, and the reads beside

@@ -228,7 +228,8 @@ fn narrow(bytes_per_second: u64) -> Weather {
 
 #[test]
 fn cold_queries_over_a_link_that_has_narrowed_cost_no_member_and_the_node_is_soon_ready_again() {
-    for (sponsors, tenants, rate) in [(3, 8, 2_000_000), (0, 8, 1_000_000), (3, 24, 2_000_000)] {
+    let cases = [(3, 8, 2_000_000), (0, 8, 1_000_000), (3, 24, 2_000_000), (3, 8, 1_000_000)];
+    for (sponsors, tenants, rate) in cases {
         let flooded = flood(sponsors, tenants, narrow(rate));
         let is_soon_ready = flooded.unready.is_none_or(|(_, last)| last < ms(6_000));
         assert!(flooded.are_members_kept && is_soon_ready && flooded.answers > 0, "{flooded:?}");
@@ -239,17 +240,22 @@ fn cold_queries_over_a_link_that_has_narrowed_cost_no_member_and_the_node_is_soo
 fn a_bucket_that_has_become_slow_is_not_taken_for_a_narrow_link() {
     let erratic = Weather { slow: 0.3, ..Weather::fair(100..=200) };
     for weather in [Weather::fair(600..=900), erratic] {
-        let flooded = flood(0, 8, weather);
-        assert!(flooded.are_members_kept && flooded.answers >= 180, "{flooded:?}");
+        for sponsors in [0, 3] {
+            let flooded = flood(sponsors, 8, weather.clone());
+            assert!(flooded.are_members_kept && flooded.answers >= 180, "{sponsors}: {flooded:?}");
+        }
     }
 }
 
 #[test]
 fn a_bucket_whose_delay_varies_widely_costs_no_cold_query() {
     let erratic = Weather { slow: 0.3, ..Weather::fair(100..=200) };
-    for (sponsors, weather) in
-        [(0, erratic), (0, Weather::fair(100..=900)), (3, Weather::fair(100..=900))]
-    {
+    for (sponsors, weather) in [
+        (0, erratic.clone()),
+        (0, Weather::fair(100..=900)),
+        (3, Weather::fair(100..=900)),
+        (3, erratic),
+    ] {
         let flooded = flood(sponsors, 8, weather);
         assert!(flooded.are_members_kept && flooded.answers == 8 * 30, "{flooded:?}");
     }
@@ -257,18 +263,20 @@ fn a_bucket_whose_delay_varies_widely_costs_no_cold_query() {
 
 #[test]
 fn an_outage_that_follows_a_narrow_link_is_noticed_as_soon_as_any_other() {
-    let told = world::run(0, async |world| {
-        let (client, names) = cold_tenants(&world, 1, 0, 8).await;
-        world.storage.set_weather(narrow(2_000_000));
-        let outage = async {
-            sleep(ms(3_000)).await;
-            let _cut = world.sever(Place::Processes, Place::Bucket);
-            // Replies that are on the link still arrive.
-            sleep(ms(4_000)).await;
-            client.try_once(0, &names[0], READ, ms(100)).await
-        };
-        let queries = names.iter().map(|name| client.try_once(0, name, READ, ms(10_000)));
-        tokio::join!(join_all(queries), outage).1
-    });
-    assert_eq!(told.unwrap(), Attempt::Refused(503));
+    for sponsors in [0, 3] {
+        let told = world::run(0, async |world| {
+            let (client, names) = cold_tenants(&world, 1, sponsors, 8).await;
+            world.storage.set_weather(narrow(2_000_000));
+            let outage = async {
+                sleep(ms(3_000)).await;
+                let _cut = world.sever(Place::Processes, Place::Bucket);
+                // Replies that are on the link still arrive.
+                sleep(ms(4_000)).await;
+                client.try_once(0, &names[0], READ, ms(100)).await
+            };
+            let queries = names.iter().map(|name| client.try_once(0, name, READ, ms(10_000)));
+            tokio::join!(join_all(queries), outage).1
+        });
+        assert_eq!(told.unwrap(), Attempt::Refused(503), "{sponsors} sponsors");
+    }
 }

@@ -273,6 +273,9 @@ fn a_duplicate_deletion_whose_receipt_is_lost_spares_the_next_namespace() {
                 client.fleet.replace_all().await;
                 client.fleet.settle().await;
                 let header = key.map(|key| ("idempotency-key", key));
+                if key.is_some() {
+                    assert_eq!(delete().await, Attempt::Unknown);
+                }
                 let late = client.send_abandoned(0, "broken", &Operation::Delete, header).await;
                 assert_eq!(late, refusal);
                 assert_eq!(client.insist(0, "broken", &READ).await.0.rows().len(), 1);

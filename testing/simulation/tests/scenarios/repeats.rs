@@ -34,6 +34,23 @@ fn a_late_purge_does_not_end_the_history_that_came_after_its_resend() {
 }
 
 #[test]
+#[should_panic(expected = "known bug purge_resend_told_unknown")]
+fn a_purges_second_resend_is_answered_as_long_as_nothing_else_has_changed() {
+    tell(
+        |_| {},
+        async |client| {
+            apply(client, &upsert(client, [1], 0), 0).await;
+            apply(client, &Operation::Purge, 1).await;
+            let again = send(client, &Operation::Purge, 2).await;
+            assert!(
+                matches!(again, Attempt::Answered(_)),
+                "known bug purge_resend_told_unknown: {again:?}"
+            );
+        },
+    );
+}
+
+#[test]
 fn an_abandoned_plain_repeat_undoes_no_kind_of_change_whatever_its_first_answer_was() {
     for meanwhile in Meanwhile::ALL {
         tell(
@@ -118,6 +135,54 @@ fn a_resend_is_recognised_an_hour_later_by_another_node() {
         async |client| {
             let is_undone = is_undone_much_later(client, Meanwhile::Takeover).await;
             assert!(!is_undone);
+        },
+    );
+}
+
+/// A hold refuses a change of the schema, and is lifted. Once a row has been written, the change comes again.
+/// Gives its status, and whether the schema then has the attribute.
+async fn repeat_refused_declaration(
+    client: &Client,
+    name: &str,
+    declaration: Value,
+) -> (u16, bool) {
+    let call = |method: &str, path: &str, body| {
+        let request = http::Request::builder().method(method).uri(path);
+        super::keys::send(client, 0, request, body)
+    };
+    let write = |body| call("POST", "/v2/namespaces/notes", body);
+    let hold = |is_held: bool| {
+        call("PATCH", "/v1/namespaces/notes/metadata", json!({"read_only": is_held}))
+    };
+    let row = |id: u64| json!({"upsert_rows": [{"id": id, "note": id}]});
+    let change = json!({"schema": {name: declaration}});
+    assert_eq!(write(row(1)).await, 200);
+    assert_eq!(hold(true).await, 200);
+    assert_eq!(write(change.clone()).await, 400);
+    assert_eq!(hold(false).await, 200);
+    assert_eq!(write(row(2)).await, 200);
+    let status = write(change).await;
+    let query = json!({"top_k": 1, "include_attributes": [name]});
+    (status, call("POST", "/v2/namespaces/notes/query", query).await == 200)
+}
+
+#[test]
+fn a_refused_declaration_takes_effect_if_it_is_repeated() {
+    tell(
+        |_| {},
+        async |client| {
+            assert_eq!(repeat_refused_declaration(client, "new", "int".into()).await, (200, true));
+        },
+    );
+}
+
+#[test]
+fn a_refused_drop_takes_effect_if_it_is_repeated() {
+    tell(
+        |_| {},
+        async |client| {
+            let dropping = json!({"drop": true});
+            assert_eq!(repeat_refused_declaration(client, "note", dropping).await, (200, false));
         },
     );
 }

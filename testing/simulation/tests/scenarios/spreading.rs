@@ -178,7 +178,7 @@ fn in_an_outage_no_read_waits_for_a_deletion_that_was_under_way_when_it_began() 
         ("GET", format!("/v1/namespaces/{NAME}/metadata"), Value::Null),
         ("GET", format!("/v1/namespaces/{NAME}/purge"), Value::Null),
     ];
-    for (sponsors, head_start) in [(0, 50), (0, 250), (0, 450), (3, 50), (3, 250)] {
+    for (sponsors, head_start) in [(0, 50), (0, 250), (0, 450), (3, 50), (3, 250), (3, 450)] {
         tell(
             |plan| plan.sponsors = sponsors,
             async |client| {

@@ -498,6 +498,15 @@ fn run(starts: &Starts, case: Case) -> Result<(), String> {
 
 #[test]
 fn no_two_damages_make_any_replica_answer_wrongly_or_defeat_a_repair() {
+    run_sample(|case| case);
+}
+
+#[test]
+fn no_two_damages_mislead_or_defeat_a_repair_with_the_other_choice_of_sponsors() {
+    run_sample(|case| Case { has_sponsors: !case.has_sponsors, ..case });
+}
+
+fn run_sample(vary: fn(Case) -> Case) {
     let numbers = match std::env::var("DAMAGE_CASES") {
         Ok(range) => {
             let (first, end) = range.split_once("..").expect("it is FIRST..END");
@@ -506,7 +515,7 @@ fn no_two_damages_make_any_replica_answer_wrongly_or_defeat_a_repair() {
         Err(_) => (0..ROUNDS * pairs().len() as u64).step_by(SAMPLE_STEP),
     };
     let starts = Starts::new();
-    let cases = numbers.map(Case::numbered).filter(|case| !case.is_known_to_fail());
+    let cases = numbers.map(Case::numbered).map(vary).filter(|case| !case.is_known_to_fail());
     let failure = |case| run(&starts, case).err().map(|reason| format!("{case:?}: {reason}"));
     let failures = Vec::from_iter(cases.filter_map(failure));
     assert!(failures.is_empty(), "{}", failures.join("\n"));

@@ -1,0 +1,21 @@
+# Processes share a bucket's rate limit unequally, and keep badly to a low one
+
+- **Status:** open
+- **Harm:** lost service
+- **Test:** `sixteen_processes_get_like_shares`, `processes_near_their_least_rate_get_like_shares`, `processes_near_their_least_rate_ask_for_at_most_a_fifth_more_than_is_served`, `a_queue_is_kept_as_short_under_a_low_limit` in `crates/bucket/tests/bucket/throttling.rs`
+- **Left:** All four are expected to fail. The tests beside them hold the same cases to looser bounds.
+
+## How it showed
+
+[A second reading](../retired-tests/README.md) found that the tests' bounds had been fitted to the results. With the first bounds back, on virtual time:
+
+| Case | Bound | Result |
+|---|---|---|
+| 16 processes, 3,000 requests a second | Shares within a factor of 3 | 34 to 667 reads a second |
+| 6 processes, 180 a second | The same | 12 to 61 |
+| 6 processes, 180 a second | At most 1.2 times what is served is asked | 1.28 |
+| 4 processes, 180 a second, in a store that queues | A delay of 600 ms at the median, and 1.5 s at worst | 1.1 s and 5 s |
+
+## Cause
+
+Not traced. Each process [learns its rate](../throttling.md#the-rate) alone, from its own refusals and delays.
