@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 687: 2 open, 3 partly fixed, 24 limit, 644 fixed, 11 withdrawn, 3 refuted.
+There are 689: 4 open, 3 partly fixed, 24 limit, 644 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -12,6 +12,8 @@ There are 687: 2 open, 3 partly fixed, 24 limit, 644 fixed, 11 withdrawn, 3 refu
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | open | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
 | [full_restart_under_a_limit](full_restart_under_a_limit.md) | open | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
+| [throttle_misses_its_bounds](throttle_misses_its_bounds.md) | open | lost service | Processes share a bucket's rate limit unequally, and keep badly to a low one |
+| [purge_resend_told_unknown](purge_resend_told_unknown.md) | open | broken promise | A purge's second resend is told that its outcome is unknown, though nothing has changed |
 | [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an older SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [lost_last_entry](lost_last_entry.md) | limit | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
 | [missing_head](missing_head.md) | limit | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
