@@ -370,17 +370,13 @@ impl Bucket {
     }
 
     /// As `get_range`, in a turn that the caller has got from the [queue](Self::queue). Only the first
-    /// part goes in that turn, and any others queue by themselves. Records serve only one query, so they must be
-    /// [admitted](Self::admit).
+    /// part goes in that turn, and any others queue by themselves.
     pub async fn get_range_in_turn(
         &self,
         permit: &Permit,
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
-        if permit.priority() == Priority::Records {
-            self.admit(Priority::Records)?;
-        }
         let parts = match permit.priority() {
             Priority::Fill | Priority::AwaitedFill => {
                 (&self.kinds.download, MAX_DOWNLOAD_PART_BYTES)

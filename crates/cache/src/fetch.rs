@@ -427,6 +427,10 @@ async fn read_records(
         assert!(groups.is_empty(), "records are read from the bucket only in turn");
         return Ok(Vec::new());
     };
+    // Records serve only one query. They are admitted together, or its own reads would get it refused.
+    if priority(groups.iter()) == Priority::Records {
+        entry.tiers.bucket.admit(Priority::Records)?;
+    }
     let (mut found, mut reads, mut reading) = (Vec::new(), Vec::new(), Cost::default());
     for &Group { segment, ref pieces, .. } in groups {
         for run in runs(pieces, BUCKET_GAP_BYTES) {

@@ -36,7 +36,7 @@ pub(crate) type Keys = Arc<[Arc<str>]>;
 
 pub(crate) struct Tiers {
     pub host: Host,
-    bucket: Bucket,
+    pub bucket: Bucket,
     pub disk: DiskTier,
     pub memory: Memory,
     pub disk_queue: Queue,
