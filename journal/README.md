@@ -167,6 +167,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Black-box fault runs](fault-runs.md)
 - [Checking the promises from outside](promise-checks.md)
 - [Independent testers after `format-6`](testers-after-format-6.md)
+- [Independent testers of `format-8`](testers-of-format-8.md)
 - [Trying to break the newest features](breaking-new-features.md)
 - [An hour's search for leaks](soak.md)
 - [The known crashes and hangs, and their leads](leads-of-hangs.md)

@@ -98,7 +98,8 @@ The mends of the next table that have no number were not applied. All of `thrott
 its one expected failure.
 
 One test that nobody had changed failed beside these: `an_idle_node_answers_a_query_whose_reads_take_twenty_seconds` in `links.rs`
-got a 429 after 79 ms. It seems that the throttle takes a narrow link for a queue, and that a query's own reads then get its later ones refused.
+got a 429 after 79 ms. It seems that the throttle takes a narrow link for a queue, and that a query's own reads then got its later ones refused.
+A query's records are now admitted together, and the test is unchanged.
 
 ## Not listed by its author
 

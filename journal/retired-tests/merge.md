@@ -15,3 +15,4 @@ Each failed in the first full run, and was changed by someone who had not writte
 |---|---|---|
 | `accept-before-stop` | Retired | It does no harm now. Under a lease, an old owner answered through its swap without asking, and only its stop ended that. Now each such answer needs the successor's word. Seed 9 used to catch it, and none of 400 did |
 | `peers-roster-stops` | Retired, and **a gap** | It was planted in this round. In the merged code none of the 20 scenarios of absences and other stores fails with it. The guard, `hear_from_peer`, stays and has no test that fails without it |
+| `apply-overtaken-attempt`, `resend-without-key`, `history-outlasts-purge` | Staged | Seeds 15, 46 and 40 once caught them, and none of the first 120 does now. An existing scenario fails with each. Why the seeds lost their grip was not found, and more seeds were not tried for long |
