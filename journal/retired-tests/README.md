@@ -61,7 +61,7 @@ The worst come first. Scenarios are in `testing/simulation/tests/scenarios`.
 
 | | Test | What was lost | Mend |
 |--:|---|---|---|
-| 1 | `reminders_that_a_wrong_clock_has_dated_hold_up_no_purge`, once in `many_names.rs` | It failed with the default sponsors, and was moved to a patch with its cause untraced. [Its bug](../bugs/reminders_delay_purge.md) is open with no expected failure, so `scripts/list-bugs --check` fails | Apply [the patch](../prototypes/misdated-reminders-scenario.patch), and fix the sweep. Until then make it two tests that set `plan.sponsors`: with 0 it passes, and with 3 it expects `known bug reminders_delay_purge` |
+| 1 | `reminders_that_a_wrong_clock_has_dated_hold_up_no_purge`, once in `many_names.rs` | It failed with the default sponsors, and was moved to a patch with its cause untraced. [Its bug](../bugs/reminders_delay_purge.md) is open with no expected failure, so `scripts/list-bugs --check` fails | Put the scenario back, and fix the sweep. Until then make it two tests that set `plan.sponsors`: with 0 it passes, and with 3 it expects `known bug reminders_delay_purge` |
 | 2 | `no_write_is_acknowledged_on_a_copy_that_has_the_pulse_but_lacks_the_last_entry` in `commits.rs` | It failed on seed 3, and its first lag went from 0 to 151 ms. What was given back is a write that is in flight at the switch. Here one write is acknowledged before it, and the next begins after it | Restore `ms(0)`. If a late swap of the floor cannot be told from a current copy, keep that lag as its own test, which expects `known bug endpoint_leads_to_copy`, and say so in that bug's file |
 | 3 | The seeds: `suspend` in `faults/mod.rs`, and `PauseWithWrite` in `faults/pauses.rs` | Both now need `presumes_death`. So a suspended node's clock runs, and "applied a write held through a pause" is asserted, in about 11% of runs. It was over half | Draw `Plan::stops_clocks` as `!presumes_death && dice.chance(0.5)`, and use it in those two places and for the freeze at a read of the roster. Then see that `route-after-pause` and `sequence-after-pause` are caught, and record their seeds anew |
 | 4 | `processes_ask_for_little_more_than_is_served_and_share_it` and `a_queue_in_the_store_is_drained_and_kept_short` in `crates/bucket/tests/bucket/throttling.rs` | They are new, and their first limits were switched off and then fitted to the results. An excess of 1.15 became 1.2 and 1.3, where the aim is 1.2. Shares within a factor of 3 became an eighth of a fair share. A median delay of 600 ms became 1,200, and the worst delay is no longer bounded | Hold every case to 1.2 and to the factor of 3, and the queue to 600 and 1,500 ms. Make each case that misses an expected failure of an open bug |
