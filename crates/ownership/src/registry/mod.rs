@@ -263,13 +263,13 @@ impl Registry {
                 }
             };
             let opened = opening.result.await.unwrap_or_else(|_| Err(no_longer_owner().into()));
-            // An opening that we merely joined may have read the head before we arrived.
+            // An opening that we merely joined may have read the head or the roster before we arrived.
             let is_ours = is_new || waits > 0;
             match opened {
                 Err(Failure::Error(Error::NotFound(_))) if intent.may_create().await => {
                     intent.creation = Creation::Always;
                 }
-                Err(Failure::Error(Error::NotFound(_))) if !is_ours => {}
+                Err(Failure::Error(Error::NotFound(_)) | Failure::Lasting(_)) if !is_ours => {}
                 Err(Failure::Elsewhere(None)) if intent.may_claim => {}
                 opened => return opened,
             }
