@@ -16,3 +16,9 @@ Each failed in the first full run, and was changed by someone who had not writte
 | `accept-before-stop` | Retired | It does no harm now. Under a lease, an old owner answered through its swap without asking, and only its stop ended that. Now each such answer needs the successor's word. Seed 9 used to catch it, and none of 400 did |
 | `peers-roster-stops` | Retired, and **a gap** | It was planted in this round. In the merged code none of the 20 scenarios of absences and other stores fails with it. The guard, `hear_from_peer`, stays and has no test that fails without it |
 | `apply-overtaken-attempt`, `resend-without-key`, `history-outlasts-purge` | Staged | Seeds 15, 46 and 40 once caught them, and none of the first 120 does now. An existing scenario fails with each. Why the seeds lost their grip was not found, and more seeds were not tried for long |
+| `sequence-after-pause` | Staged | Seed 52 caught it, and now 656 is the first, since [fewer runs pause with a write](README.md). A new scenario pauses an owner at that moment |
+
+## Found by the whole suite of scenarios
+
+`a_cluster_that_is_replaced_without_evidence_waits_for_an_operator` failed in one seed: a write 24 ms after the operator's fence was told to fence.
+It had joined an opening that read the roster earlier. A request that merely joined now asks again, as it does after "not found". The test is unchanged.

@@ -26,6 +26,33 @@ async fn hold_a_write_through_a_freeze(client: &Client, node: usize, other: usiz
 }
 
 #[test]
+fn an_owner_that_is_paused_as_it_takes_a_write_in_drops_it() {
+    tell(
+        |_| {},
+        async |client| {
+            let (owner, _) = create(client).await;
+            let (computer, node) =
+                (client.fleet.computer(owner).unwrap(), client.fleet.node(owner).unwrap());
+            let request = http::Request::post(format!("/v2/namespaces/{NAME}"));
+            let request = request.body(r#"{"deletes":[1]}"#.into()).unwrap();
+            let (paused, pause) = tokio::sync::oneshot::channel();
+            let status = computer.host().spawn(async move {
+                let mut reply = std::pin::pin!(node.handle(request));
+                assert!(futures::poll!(&mut reply).is_pending());
+                drop(paused.send(computer.pause()));
+                // The simulated machine parks a task only when it is next polled.
+                tokio::task::yield_now().await;
+                reply.await.status()
+            });
+            let pause = pause.await.unwrap();
+            sleep(ms(1_200)).await;
+            drop(pause);
+            assert_eq!(status.await, 503);
+        },
+    );
+}
+
+#[test]
 fn a_write_that_a_frozen_router_held_is_dropped() {
     tell(
         |_| {},
