@@ -75,7 +75,7 @@ The target of 30,000 with a p99 under 50 ms was reached once, with nothing to sp
 
 ## Against `e61725e3`
 
-`8e3cf7b9` is the last build timed. The rows marked * are from an earlier pair of runs, on another machine.
+`8e3cf7b9` is the newest build here. The rows marked * are from an earlier pair of runs, on another machine.
 
 | `headline` | Refused | p50; p99 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | Recall | Stolen |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -133,3 +133,54 @@ One run each of `33ba3ca1`. Only `writes` was shortened to 15 s.
 | To 20 | 260 and 381; $4,983 |
 | To one | 219 and 256; $1,253 |
 | `bulk-load` | 23,836 rows a second acknowledged, and 21,983 indexed too. A row took 328 µs of CPU until it was indexed, and 475 until it was merged |
+
+## Against `78f40ed8`
+
+`321fa8af` is the last build timed. It and `78f40ed8` were plain release builds, and ran alternately, three times each, on 32 cores with AVX2 that ran nothing else.
+The newer build's generator drove both, and the bucket was in memory:
+
+    export TMPDIR=/dev/shm
+    NEWER/freshet bench headline --seconds 20 --binary BUILD/freshet
+    NEWER/freshet bench matters --scale 0.25 --seconds 15 --cache-dir FOLDER --binary BUILD/freshet
+    NEWER/freshet bench headline --seconds 15 --neighbour --binary BUILD/freshet    # in the first round only
+
+*Waited* is the seconds that the CPUs waited for the host, summed over all of a build's commands in that round, which took 180-260 s. So it does not say which command suffered.
+
+| `headline` | p50; p99; p99.9 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | A query's CPU | GETs; PUTs a second | Recall | Waited |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `78f40ed8` | 2.98; 21.5; 43.5 | 31.5 | 455; 623 | 15.5; 1.12 | 0.767 | 441; 407 | 0.999 | 13.3 |
+| | 2.82; 7.42; 10.4 | 9.22 | 451; 582 | 14.9; 0.57 | 0.736 | 402; 390 | 0.998 | 3.5 |
+| | 2.75; 7.55; 12.0 | 9.34 | 442; 582 | 14.6; 0.70 | 0.723 | 418; 408 | 0.999 | 2.9 |
+| `321fa8af` | 2.43; 6.53; 9.47 | 7.87 | 438; 573 | 12.9; 0.70 | 0.638 | 417; 381 | 0.999 | 132.3 |
+| | 2.37; 6.46; 9.09 | 7.87 | 446; 590 | 12.4; 0.56 | 0.614 | 399; 396 | 0.998 | 1.5 |
+| | 2.62; 8.06; 14.5 | 9.98 | 442; 573 | 13.4; 0.77 | 0.666 | 414; 398 | 0.997 | 16.7 |
+
+| `matters --scale 0.25` | p50; p99; p99.9 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | A query's CPU; reads | Recall | Waited |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `78f40ed8` | 3.10; 15.7; 26.1 | 10.8 | 430; 573 | 1.16; 0.10 | 2.24; 60.5 | 0.998 | 13.3 |
+| | 2.56; 11.1; 19.2 | 8.45 | 418; 557 | 0.95; 0.09 | 1.88; 53.5 | 0.998 | 3.5 |
+| | 2.66; 11.8; 20.0 | 7.55 | 426; 565 | 0.96; 0.10 | 1.91; 55.8 | 0.998 | 2.9 |
+| `321fa8af` | 2.56; 11.5; 18.7 | 7.42 | 430; 557 | 0.99; 0.10 | 1.93; 53.2 | 1.000 | 132.3 |
+| | 2.94; 13.3; 22.5 | 11.1 | 438; 582 | 0.99; 0.11 | 2.00; 64.2 | 0.998 | 1.5 |
+| | 3.52; 21.8; 36.9 | 21.0 | 434; 590 | 1.27; 0.12 | 2.50; 70.0 | 0.998 | 16.7 |
+
+| `headline --neighbour` | Unanswered | p50; p99 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | A query's CPU | Recall | Waited |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `78f40ed8` | 0 | 3.30; 24.8 | 34.3 | 451; 590 | 15.5; 0.58 | 0.769 | 0.998 | 13.3 |
+| `321fa8af` | 5,705, or 1.9% | 17.4; missed | 184 | 516; 737 | 16.3; 0.95 | 0.821 | 0.999 | 132.3 |
+
+**With the neighbour, the newer build did far worse.** Its round waited ten times as long for the host, which may be the cause. One run of each cannot rule out a regression.
+
+The next table has medians. A difference counts only if it is larger than the older build's range, from its lowest run to its highest.
+
+| | `78f40ed8` | Its range | `321fa8af` | Difference | Target |
+|---|--:|--:|--:|---|---|
+| `headline`: cores, with indexers | 15.5 | 1.3 | 13.6 | **12% fewer** | 10: **missed** |
+| A query's CPU | 0.736 | 0.044 | 0.638 | **13% less** | |
+| Query p50 | 2.82 | 0.23 | 2.43 | **14% less** | |
+| Query p99 | 7.55 | 14.1 | 6.53 | None shown | 6: **missed** |
+| Write p50 | 451 | 13 | 442 | None shown | 230: **missed** |
+| Write p99 | 582 | 41 | 573 | None shown | 300: **missed** |
+| `matters`: a query's CPU | 1.91 | 0.36 | 2.00 | None shown | 1.0: **missed** |
+| Query p99 | 11.8 | 4.6 | 13.3 | None shown | 12: **missed** |
+| With the neighbour: query p99, in one run | 24.8 | | 1.9% unanswered | Worse, on a busier host | 30: **missed** |
