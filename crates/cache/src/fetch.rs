@@ -429,7 +429,7 @@ async fn read_records(
     };
     // Records serve only one query. They are admitted together, or its own reads would get it refused.
     if priority(groups.iter()) == Priority::Records {
-        entry.tiers.bucket.admit(Priority::Records)?;
+        entry.tiers.bucket.admit(Priority::Records).map_err(|_| FetchError::Crowded)?;
     }
     let (mut found, mut reads, mut reading) = (Vec::new(), Vec::new(), Cost::default());
     for &Group { segment, ref pieces, .. } in groups {
