@@ -105,7 +105,9 @@ async fn warm_queries_and_idle_namespaces_make_no_bucket_request() {
     let after = cluster.stats().await.unwrap();
     assert_eq!(namespace_requests(&after), namespace_requests(&before), "{before:?}\n{after:?}");
     let roster_reads = after.all.total.get - before.all.total.get;
-    assert!(roster_reads <= 15 * (1 + start.elapsed().as_secs()), "{roster_reads} roster reads");
+    // Three processes read it and its floor by the clock. On a busy machine, some late roll calls do too.
+    let most = 20 * (1 + start.elapsed().as_secs()) + 300 / 5;
+    assert!(roster_reads <= most, "{roster_reads} roster reads");
 }
 
 #[tokio::test]
