@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 689: 4 open, 3 partly fixed, 24 limit, 644 fixed, 11 withdrawn, 3 refuted.
+There are 690: 4 open, 3 partly fixed, 25 limit, 644 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -28,6 +28,7 @@ There are 689: 4 open, 3 partly fixed, 24 limit, 644 fixed, 11 withdrawn, 3 refu
 | [two_losses_after_a_restart](two_losses_after_a_restart.md) | limit | lost service | Two losses just after the survivor has rejoined across a split need an operator |
 | [woken_router_refuses_new_write](woken_router_refuses_new_write.md) | limit | lost service | A router that has just woken from a freeze can refuse a new write with a 503 |
 | [carried_backup_keeps_deleted_rows](carried_backup_keeps_deleted_rows.md) | limit | broken promise | A namespace that backups carry forward keeps its deleted rows there |
+| [copy_waits_through_outage](copy_waits_through_outage.md) | limit | broken promise | With no sponsors, a copy that is under way waits through an outage |
 | [followers_need_the_owner](followers_need_the_owner.md) | limit | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [limits_overshot](limits_overshot.md) | limit | broken promise | Limits on namespaces can be overshot |
 | [long_queries_are_held](long_queries_are_held.md) | limit | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |

@@ -16,7 +16,7 @@ A follower judged the segments by the version of the index that its own build wa
 
 ## Fix
 
-A follower that lacks the index leaves the query to the owner. A node that gets a 409 from a follower of an earlier build asks the owner too.
+A follower that lacks the index leaves the query to the owner.
 An earlier build that is asked directly, or by its like, still sends its own 409 to the client. No later build can change that, and it ends when that node is upgraded.
 
 ## Cost

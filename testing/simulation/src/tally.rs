@@ -69,7 +69,6 @@ const MARKS: &[&str] = &[
     "freshet_follower_epochs_crossed_total",
     "freshet_follower_queries_total owner answered",
     "freshet_follower_queries_total probe answered",
-    "freshet_follower_slow_probes_total",
     "freshet_followers_promoted_total",
     "freshet_follower_changes_total added",
     "freshet_follower_changes_total declined",
