@@ -166,6 +166,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Model checking](model-checking.md)
 - [Black-box fault runs](fault-runs.md)
 - [Checking the promises from outside](promise-checks.md)
+- [The promises, after the change to sponsors and resends](promises-at-format-8.md)
 - [Independent testers after `format-6`](testers-after-format-6.md)
 - [Independent testers of `format-8`](testers-of-format-8.md)
 - [Trying to break the newest features](breaking-new-features.md)
