@@ -39,6 +39,8 @@ mixed checker also revokes a customer's key for 12 s and for 66 s. Nodes had the
 | mixed | `eead5da0` | 994327 | spread, known resends, 430 s | 41 | 57, 22 | 141 hold. B6 **fails** on the withdrawn plain repeat |
 | mixed | `eead5da0` | 167898 | churn, half deferred; a throttling bucket, kills, freezes, splits | 23 | 57, 36 | All 143 hold |
 | mixed | `eead5da0` | 633506 | brief, `--sponsors 0`, 30% deferred | 28 | 30, 77 | **Failed:** two calls lost their bodies. 139 hold |
+| check | `b06959ea` | 150227 | default, 300 s; after the last fixes, and run by their author | 31 | 38, 43 | All 56 hold |
+| mixed | `b06959ea` | 166299 | churn, half deferred; likewise | 29 | 38, 59 | **Failed:** one call lost its body when every process was killed (L4). 141 hold |
 
 The first two judgments included six answers that looked stale, and 90 that seemed to go back. All went when the rule for
 ties was corrected: a fused answer that fitted no allowed state had matched another by chance.
