@@ -169,7 +169,13 @@ The newer build's generator drove both, and the bucket was in memory:
 | `78f40ed8` | 0 | 3.30; 24.8 | 34.3 | 451; 590 | 15.5; 0.58 | 0.769 | 0.998 | 13.3 |
 | `321fa8af` | 5,705, or 1.9% | 17.4; missed | 184 | 516; 737 | 16.3; 0.95 | 0.821 | 0.999 | 132.3 |
 
-**With the neighbour, the newer build did far worse.** Its round waited ten times as long for the host, which may be the cause. One run of each cannot rule out a regression.
+In that one run the newer build did far worse, but its round waited ten times as long for the host. So the scenario was run again by itself, alternately, and **showed no regression**.
+Every query was answered. The builds have not been compared on a host as busy as the first.
+
+| `headline --neighbour`, again | p50 | p99 | Nodes' cores | A query's CPU | Waited |
+|---|--:|--:|--:|--:|--:|
+| `78f40ed8` | 3.10, 2.94, 2.82 | 32.0, 21.8, 18.9 | 14.9, 14.5, 13.6 | 0.736, 0.718, 0.673 | 1.4, 1.6, 1.2 |
+| `321fa8af` | 2.69, 2.66, 2.82 | 20.7, 24.3, 20.2 | 13.0, 12.5, 12.9 | 0.640, 0.619, 0.636 | 5.3, 2.2, 5.9 |
 
 The next table has medians. A difference counts only if it is larger than the older build's range, from its lowest run to its highest.
 
@@ -183,4 +189,4 @@ The next table has medians. A difference counts only if it is larger than the ol
 | Write p99 | 582 | 41 | 573 | None shown | 300: **missed** |
 | `matters`: a query's CPU | 1.91 | 0.36 | 2.00 | None shown | 1.0: **missed** |
 | Query p99 | 11.8 | 4.6 | 13.3 | None shown | 12: **missed** |
-| With the neighbour: query p99, in one run | 24.8 | | 1.9% unanswered | Worse, on a busier host | 30: **missed** |
+| With the neighbour: query p99, in the repeat | 21.8 | 13.1 | 20.7 | None shown | 30: met, but not on the busy host |
