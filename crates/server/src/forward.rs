@@ -39,7 +39,7 @@ pub(crate) struct Request {
     /// Whether that key is a node's, which [deferred](crate::deferral) the change.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) was_deferred: bool,
-    /// Whether that was so long ago that the key's receipt may have ended.
+    /// Whether that was so long ago that the change may no longer begin.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_token_old: bool,
     /// Set if it only starts a copy in the background, to the key of that copy.

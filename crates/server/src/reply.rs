@@ -107,8 +107,7 @@ impl Reply {
     }
 
     pub(crate) fn may_not_delete() -> Self {
-        let rule = "this API key may not delete a namespace, a row or an attribute";
-        Self::refusal(StatusCode::FORBIDDEN, rule)
+        may_not_delete().into()
     }
 
     pub(crate) fn into_response(self) -> Response<Bytes> {
@@ -141,6 +140,10 @@ impl Reply {
 
 pub(crate) fn forbidden() -> Error {
     Error::Forbidden("this API key does not allow that".into())
+}
+
+pub(crate) fn may_not_delete() -> Error {
+    Error::Forbidden("this API key may not delete a namespace, a row or an attribute".into())
 }
 
 impl From<Error> for Reply {

@@ -8,6 +8,7 @@ use freshet_storage::head::{Aspect, Head};
 use freshet_storage::retention::purging::wait_ms;
 
 use crate::failure::Failure;
+use crate::owner::retention::chosen_period;
 use crate::owner::tenure::Tenure;
 use crate::settings::Settings;
 use crate::state::State;
@@ -46,6 +47,15 @@ pub(crate) async fn foresee(
     }
     let status = describe(tenure, &head, &documents.with_hidden_rows());
     Ok(PurgeStatus { is_purging: status.is_purging || change == PurgeChange::Now, ..status })
+}
+
+/// Whether a purge would end anything that a client could still restore. Call it while writes are paused.
+pub(crate) async fn has_history(tenure: &Tenure, deadline: Instant) -> Result<bool, Error> {
+    let (head, state) = read(tenure, deadline).await?;
+    let keeps_log =
+        chosen_period(&tenure.context, &head.properties).is_some_and(|it| !it.is_zero());
+    let has_point = head.restore_points.all().iter().any(|point| point.retained.is_some());
+    Ok(has_point || keeps_log && !state.tail.is_empty())
 }
 
 /// How purging stands, with every change that has been acknowledged.

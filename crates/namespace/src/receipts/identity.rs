@@ -47,7 +47,7 @@ pub enum KeyOrigin {
     Deferral {
         /// Whether the attempt that was deferred had a count above 0.
         was_resend: bool,
-        /// Whether that was so long ago that the key's receipt may have ended.
+        /// Whether that was so long ago that the change may no longer begin.
         is_old: bool,
     },
     /// A node, for a copy in the background whose start has been judged.

@@ -35,6 +35,8 @@ const MIN_BYTES_PER_SECOND: u32 = 8 << 20;
 const MAX_PEERS_ASKED: usize = 3;
 /// How long a body waits for its place on the node that received it.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
+/// How long it waits for a second place. That outlasts an eviction, but not an SDK's patience.
+const WAIT_FOR_PEER: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(100);
 /// A number takes about this many times as much in JSON as in the backlog.
 const JSON_PER_BACKLOG_BYTE: u64 = 2;
@@ -49,6 +51,18 @@ pub(crate) struct Bodies {
     pub(crate) held: HeldBodies,
     /// The answered bodies that their other holders are about to be told of.
     releases: Arc<Mutex<BTreeMap<Incarnation, Vec<BodyId>>>>,
+}
+
+/// What a peer says to an offer.
+enum Answer {
+    Taken,
+    /// It has too little memory ever to hold the body.
+    TooLarge,
+    None,
+}
+
+fn out_of_the_roster() -> Error {
+    unavailable("this node is out of the roster")
 }
 
 fn offer_of(request: &Request) -> Offer {
@@ -75,36 +89,56 @@ impl Bodies {
         request: &Request,
         owner: Option<Incarnation>,
     ) -> Result<Option<Holders>, Reply> {
-        let (view, offer) = (self.cluster.view(), offer_of(request));
+        let (me, offer) = (self.cluster.view().me, offer_of(request));
         self.check_backlog(&offer)?;
-        let owner = owner.filter(|owner| Some(*owner) != view.me);
+        let owner = owner.filter(|owner| Some(*owner) != me);
         if offer.body.is_empty() {
             if let Some(owner) = owner.filter(|_| offer.backlog_bytes.is_some()) {
                 self.make_offer(owner, offer).await?;
             }
             return Ok(None);
         }
-        let node = view.me.ok_or_else(|| unavailable("this node is out of the roster"))?;
+        let node = me.ok_or_else(out_of_the_roster)?;
         self.hold_with_patience(&offer).await?;
-        let ranked = view.ranked(&request.name, Role::Node).into_iter().map(|it| it.incarnation);
-        let others = ranked.filter(|it| *it != node && Some(*it) != owner);
-        let peers = Vec::from_iter(owner.into_iter().chain(others).take(MAX_PEERS_ASKED));
-        let spare = self.find_spare(request, peers).await;
+        let spare = self.find_spare(request, node, owner).await;
         let spare = spare.inspect_err(|_| self.held.release(request.tenant, request.id))?;
         Ok(Some(Holders { node, id: request.id, spare }))
     }
 
+    /// `None` only if the roster has no other node that could hold the body. While all that it has are silent,
+    /// either they or this `node` are about to be evicted, and this waits to learn which.
     async fn find_spare(
         &self,
         request: &Request,
-        peers: Vec<Incarnation>,
+        node: Incarnation,
+        owner: Option<Incarnation>,
     ) -> Result<Option<Incarnation>, Reply> {
-        for peer in peers {
-            if self.make_offer(peer, offer_of(request)).await? {
-                return Ok(Some(peer));
+        let deadline = self.host.now() + WAIT_FOR_PEER;
+        loop {
+            let view = self.cluster.view();
+            if view.me != Some(node) {
+                return Err(out_of_the_roster().into());
             }
+            let ranked = || view.ranked(&request.name, Role::Node).into_iter();
+            let others = std::iter::once_with(ranked).flatten().map(|it| it.incarnation);
+            let others = others.filter(|it| *it != node && Some(*it) != owner);
+            let owner = owner.filter(|it| view.member(*it).is_some());
+            let mut was_any_silent = false;
+            for peer in owner.into_iter().chain(others).take(MAX_PEERS_ASKED) {
+                match self.make_offer(peer, offer_of(request)).await? {
+                    Answer::Taken => return Ok(Some(peer)),
+                    Answer::TooLarge => {}
+                    Answer::None => was_any_silent = true,
+                }
+            }
+            if !was_any_silent {
+                return Ok(None);
+            }
+            if self.host.now() >= deadline {
+                return Err(unavailable("no other node took a copy of the body").into());
+            }
+            self.host.sleep(self.host.jitter(PAUSE)).await;
         }
-        Ok(None)
     }
 
     async fn hold_with_patience(
@@ -121,14 +155,16 @@ impl Bodies {
         }
     }
 
-    /// Whether `peer` has taken it. The error is a 429, which the client is to get.
-    async fn make_offer(&self, peer: Incarnation, offer: Offer) -> Result<bool, Reply> {
+    /// The error is a 429, which the client is to get.
+    async fn make_offer(&self, peer: Incarnation, offer: Offer) -> Result<Answer, Reply> {
         let bytes = offer.body.len();
         let call = self.cluster.ask(self.cluster.way_to(peer), Message::Offer(offer));
         let patience = PEER_PATIENCE + Duration::from_secs(bytes as u64) / MIN_BYTES_PER_SECOND;
         match self.host.timeout(patience, call).await {
             Ok(Ok(Outcome::Replied(reply))) if reply.status == 429 => Err(reply),
-            outcome => Ok(matches!(outcome, Ok(Ok(Outcome::Replied(Reply { status: 200, .. }))))),
+            Ok(Ok(Outcome::Replied(Reply { status: 200, .. }))) => Ok(Answer::Taken),
+            Ok(Ok(Outcome::Replied(Reply { status: 413, .. }))) => Ok(Answer::TooLarge),
+            _ => Ok(Answer::None),
         }
     }
 

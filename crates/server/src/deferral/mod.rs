@@ -129,7 +129,7 @@ impl Deferrals {
     /// Makes `fetch` the change that its `token` stands for, and says how old that is.
     pub(crate) async fn take_up(&self, fetch: &mut Request, token: &Token) -> Duration {
         let age = token.age(&self.bucket, &self.cluster).await;
-        fetch.is_token_old = age > token::OLD_AFTER;
+        fetch.is_token_old = token.is_old_at(age);
         (fetch.body, fetch.held) = match token.body {
             Body::Carried(ref body) => (body.clone(), None),
             Body::Held { node, id, spare } => {

@@ -26,9 +26,11 @@ use crate::audit_headers::REQUEST_ID;
 use crate::endpoint::Operation;
 use crate::keys::Grant;
 
-/// A token is old from a minute before the receipt of its key can end. It then gets the answer that it
-/// had, if that is remembered, but applies nothing. So no late fetch repeats the change.
-pub(super) const OLD_AFTER: Duration = Duration::from_secs(240);
+/// An old token gets the answer that it had, if that is remembered, but begins nothing. This leaves an SDK time
+/// to fetch again after one timeout of a minute, and soon settles a call that it has given up.
+const OLD_AFTER: Duration = Duration::from_secs(75);
+/// Nodes go on with a copy in the background by themselves, until a minute before the receipt of its key can end.
+const POLLED_OLD_AFTER: Duration = Duration::from_secs(240);
 
 /// A change that waits to be fetched.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +104,11 @@ impl Token {
     /// Whether fetching it polls a copy in the background.
     pub(crate) fn is_polled(&self) -> bool {
         self.operation == Operation::StartCopy && !self.is_start
+    }
+
+    /// Whether it may no longer begin its change at this `age`.
+    pub(super) fn is_old_at(&self, age: Duration) -> bool {
+        age > if self.is_polled() { POLLED_OLD_AFTER } else { OLD_AFTER }
     }
 
     pub(super) fn seal(&self, host: &Host, secret: &Secret, audience: Audience<'_>) -> String {

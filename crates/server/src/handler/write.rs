@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_api as api;
 use freshet_governor::Reservation;
 use freshet_host::Lane;
 use freshet_model::{CopyKind, CopyRequest, Error, WriteOutcome};
 use freshet_namespace::{Call, Failure, Identity, KeyOrigin};
 use freshet_ownership::Background;
+use freshet_storage::receipts::Refusal;
 use futures::FutureExt;
 
 use super::{Owner, Work};
@@ -18,7 +20,7 @@ use crate::holders::Holders;
 use crate::keys::Quotas;
 use crate::keys::quotas::exceeded;
 use crate::limits::sized;
-use crate::reply::{Reply, forbidden};
+use crate::reply::{Reply, forbidden, may_not_delete};
 use crate::{identity, listing};
 
 /// About what an id or a number takes in JSON.
@@ -28,26 +30,11 @@ const TIME_TO_COLLECT: Duration = Duration::from_secs(15);
 
 impl Owner {
     pub(super) async fn write(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
-        let (mut write, parsed) = match work.request.operation {
-            Operation::Write => self.parse(work.request, api::parse_write).await?,
-            _ => self.parse_other_copy(work).boxed().await?,
+        let (write, parsed) = match self.read_write(work, facts).await {
+            Ok(read) => read,
+            Err(refusal) => return Err(self.refuse_unread(work, refusal).boxed().await),
         };
-        if let api::Write::Copy(copy) = &mut write {
-            work.request.resolve_source(copy);
-            copy.may_drop = work.request.may_delete();
-        }
-        match &write {
-            api::Write::Batch(batch) => facts.details().note_batch(batch, work.request.lists_ids),
-            api::Write::Copy(copy) => facts.details().note_copy(copy),
-        }
         let is_forbidden = matches!(&write, api::Write::Copy(it) if !work.request.may_copy(it));
-        // For a copy in the background that is an ending, which must be recorded.
-        if is_forbidden && work.request.operation != Operation::StartCopy {
-            return Ok(Reply::forbidden());
-        }
-        if !work.request.may_delete() && matches!(&write, api::Write::Batch(it) if it.removes()) {
-            return Ok(Reply::may_not_delete());
-        }
         let payer = self.records.payer(work.request);
         facts.is_charged = payer.is_some();
         let call = &Call { held_bytes: parsed.request_bytes(), payer, ..work.call.clone() };
@@ -86,6 +73,51 @@ impl Owner {
             }
         };
         Ok(Reply::ok(sized(&self.host, Lane::Write, ids * VALUE_BYTES, render).await))
+    }
+
+    /// Parses a write, and refuses what its API key may not ask for.
+    async fn read_write(
+        &self,
+        work: &Work<'_>,
+        facts: &mut Facts,
+    ) -> Result<(api::Write, Reservation), Error> {
+        let request = work.request;
+        let (mut write, parsed) = match request.operation {
+            Operation::Write => self.parse(request, api::parse_write).await?,
+            _ => self.parse_other_copy(work).boxed().await?,
+        };
+        match &mut write {
+            api::Write::Batch(batch) => {
+                facts.details().note_batch(batch, request.lists_ids);
+                if !request.may_delete() && batch.removes() {
+                    return Err(may_not_delete());
+                }
+            }
+            api::Write::Copy(copy) => {
+                request.resolve_source(copy);
+                copy.may_drop = request.may_delete();
+                facts.details().note_copy(copy);
+                // For a copy in the background that is an ending, which must be recorded.
+                if !request.may_copy(copy) && request.operation != Operation::StartCopy {
+                    return Err(forbidden());
+                }
+            }
+        }
+        Ok((write, parsed))
+    }
+
+    /// Such a refusal follows from the body, so every attempt that brings that gets it. But a held body is
+    /// freed once it is answered, and a receipt must then answer in its place.
+    async fn refuse_unread(&self, work: &Work<'_>, refusal: Error) -> Failure {
+        let Request { held, operation, .. } = work.request;
+        if held.is_none() || *operation != Operation::Write || Refusal::of(&refusal).is_none() {
+            return refusal.into();
+        }
+        // A body that was not parsed may inflate without end, and a token's key needs no hash of it.
+        let bodiless = Request { body: Bytes::new(), gzipped: false, ..work.request.clone() };
+        let identity = identity::of(&self.host, &self.cluster, &bodiless).await;
+        let refused = self.namespaces.refuse(&work.call, identity, refusal).await;
+        refused.err().unwrap_or(Error::Ambiguous.into())
     }
 
     /// The fetch of a deferred change whose body was left with its `holders`.

@@ -546,3 +546,78 @@ fn a_token_ends_on_time_though_its_issuer_had_a_wrong_clock_and_is_gone() {
         );
     }
 }
+
+#[test]
+fn a_token_can_begin_its_change_after_one_timeout_but_not_much_later() {
+    tell(
+        |_| {},
+        async |client| {
+            send(client, 0, Request::post(PATH), &put(3, 1)).await;
+            let resent = location(post(client, &put(1, 1), 0).await);
+            let abandoned = location(post(client, &put(2, 1), 0).await);
+            sleep(ms(68_000)).await;
+            assert_eq!(fetch(client, 1, &resent).await, 200);
+            sleep(ms(10_000)).await;
+            assert_eq!(fetch(client, 1, &abandoned).await, 503);
+            assert_eq!(fetch(client, 2, &resent).await, 200);
+            assert_eq!(ids(client).await, Some(vec![1, 3]));
+        },
+    );
+}
+
+/// The SDK sends a refused attempt again, and a load balancer then takes it to a node that is ready.
+#[test]
+fn the_loss_of_a_node_that_reaches_no_peer_fails_no_call() {
+    tell(
+        |_| {},
+        async |client| {
+            send(client, 0, Request::post(PATH), &put(2, 1)).await;
+            let cuts = client.fleet.world.sever(Place::Process(0), Place::Processes);
+            let mut reply = post(client, &put(1, 4_000), 0).await;
+            client.fleet.kill(0);
+            drop(cuts);
+            if reply.status() == 503 && !reply.headers().contains_key("location") {
+                let resend = from_sdk(Request::post(PATH), "js", 1);
+                reply = send(client, 1, resend, &put(1, 4_000)).await;
+            }
+            assert_eq!(fetch(client, 1, &location(reply)).await, 200);
+            assert_eq!(ids(client).await, Some(vec![1, 2]));
+        },
+    );
+}
+
+#[test]
+fn a_node_whose_only_peer_has_just_died_refuses_no_call() {
+    tell(
+        |plan| plan.nodes = 2,
+        async |client| {
+            client.fleet.kill(1);
+            let location = location(post(client, &put(1, 4_000), 0).await);
+            assert_eq!(fetch(client, 0, &location).await, 200);
+        },
+    );
+}
+
+#[test]
+fn every_fetch_of_a_held_body_that_cannot_be_parsed_gets_its_refusal() {
+    tell(
+        |_| {},
+        async |client| {
+            for exists in [false, true] {
+                if exists {
+                    change(client, upsert(client, [1], 0)).await;
+                }
+                let location =
+                    location(post(client, &json!({"unknown": "a".repeat(4_000)}), 0).await);
+                let first = fetch(client, 0, &location).await;
+                assert!(matches!(first, 400 | 422), "{first}");
+                sleep(ms(500)).await;
+                assert_eq!(held_bytes(client), 0);
+                for node in 0..3 {
+                    assert_eq!(fetch(client, node, &location).await, first);
+                }
+                assert_eq!(ids(client).await, exists.then(|| vec![1]));
+            }
+        },
+    );
+}

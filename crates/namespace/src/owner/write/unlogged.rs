@@ -10,6 +10,7 @@
 //! A deletion or a copy moves the head's position past the log that it replaces, like a publish, so
 //! seals and collection need no special case.
 
+use std::future::ready;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -83,7 +84,8 @@ impl Writer {
             is_repeat = false;
             Change::Replace(Box::new(nothing))
         };
-        self.change(call, identity, &salvage, allowed, async { Ok(None) }, change).await?;
+        let tests = (allowed, ready(false));
+        self.change(call, identity, &salvage, tests, ready(Ok(None)), change).await?;
         // The swap has seen to its own delay, but not to that of its confirmation. And the answer to a resend
         // may be the first that the client gets, whichever owner made the deletion.
         let taken = self.tenure.context.host.now() - call.arrived;
@@ -152,7 +154,8 @@ impl Writer {
         let (raised, stored) = futures::join!(raised, stored);
         raised.and(stored)?;
         let change = || Change::Replace(Box::new(replacement()));
-        self.change(call, identity, &Salvage::default(), allowed, async { Ok(None) }, change).await
+        let tests = (allowed, ready(false));
+        self.change(call, identity, &Salvage::default(), tests, ready(Ok(None)), change).await
     }
 
     /// Changes the namespace's settings, all in one step. `describe` says how it will be afterwards.
@@ -180,7 +183,8 @@ impl Writer {
             let (lost, unloaded) = self.survey_receipts(call, !identity.may_be_old()).await?;
             salvage = Salvage::new(&lost, &unloaded);
         }
-        self.change(call, identity, &salvage, allowed, describe, || Change::Metadata(update)).await
+        let tests = (allowed, ready(false));
+        self.change(call, identity, &salvage, tests, describe, || Change::Metadata(update)).await
     }
 
     /// Changes when deleted rows are purged.
@@ -200,26 +204,37 @@ impl Writer {
         };
         let status = purge::foresee(&self.tenure, change, call.deadline);
         let describe = async { Ok(Some(descriptions::encode(&status.await?))) };
-        self.change(call, identity, &Salvage::default(), allowed, describe, || {
+        let is_harmless = async {
+            matches!((change, identity), (PurgeChange::Now, Identity::Numbered { .. }))
+                && purge::has_history(&self.tenure, call.deadline).await == Ok(false)
+        };
+        self.change(call, identity, &Salvage::default(), (allowed, is_harmless), describe, || {
             Change::Purging(change)
         })
         .await
     }
 
     /// `allowed` refuses the change, or says whether it would change anything. A deletion drops the objects
-    /// of receipts that its `salvage` lacks. `describe` is run while writes are paused.
+    /// of receipts that its `salvage` lacks. `describe` is run while writes are paused, and so is
+    /// `is_harmless`, which says that no client could tell if the change were made twice.
     async fn change(
         &self,
         call: &Call,
         identity: Identity,
         salvage: &Salvage,
-        allowed: impl Fn(&State) -> Result<bool, Error>,
+        (allowed, is_harmless): (
+            impl Fn(&State) -> Result<bool, Error>,
+            impl Future<Output = bool>,
+        ),
         describe: impl Future<Output = Result<Option<Bytes>, Error>>,
         change: impl FnOnce() -> Change,
     ) -> Result<WriteOutcome, Failure> {
         let earlier = find_earlier(&self.tenure, identity, call.deadline).await;
         let mut paused = self.pause(call.deadline).await?;
-        let verdict = paused.group_commit.judge_with(salvage, identity, &earlier).await;
+        let mut verdict = paused.group_commit.judge_with(salvage, identity, &earlier).await;
+        if matches!(verdict, Ok(Verdict::Ambiguous(_))) && is_harmless.await {
+            verdict = Ok(Verdict::Apply);
+        }
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
                 paused.group_commit.check_presence(call.presence, identity)?;
