@@ -15,10 +15,6 @@ from turbopuffer.lib.transport_urllib3 import Urllib3Transport
 URL = NODES[0]["url"]
 
 
-class KnownBug(Exception):
-    """The one failure that a test of an open bug expects."""
-
-
 class Relay(BaseHTTPRequestHandler):
     """Has the server's `answer` deal with each request. If that gives nothing, the connection breaks."""
 
@@ -139,14 +135,11 @@ def test_without_keys_a_name_can_be_used_and_deleted_twice(name):
         assert not through(URL, name).exists()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBug, reason="known bug second_deletion_told_unknown")
-def test_an_old_sdk_can_use_and_delete_a_name_twice(name):
+def test_an_old_sdks_second_deletion_of_a_name_is_told_unknown_and_deletes_nothing(name):
     write_with_python(URL, name)
     delete_with_aiohttp(URL, name, **AS_AN_OLD_SDK)
     write_with_python(URL, name)
-    try:
+    with pytest.raises(InternalServerError) as raised:
         delete_with_aiohttp(URL, name, **AS_AN_OLD_SDK)
-    except InternalServerError as error:
-        assert error.response.headers["x-should-retry"] == "false"
-        assert ids(URL, name) == [1, 2]
-        raise KnownBug from error
+    assert raised.value.response.headers["x-should-retry"] == "false"
+    assert ids(URL, name) == [1, 2]

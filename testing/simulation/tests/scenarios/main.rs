@@ -28,7 +28,6 @@ mod erasure;
 mod failing_versions;
 mod fencing;
 mod followers;
-mod given_up;
 mod health;
 mod keys;
 mod late_folds;

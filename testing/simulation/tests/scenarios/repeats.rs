@@ -34,7 +34,6 @@ fn a_late_purge_does_not_end_the_history_that_came_after_its_resend() {
 }
 
 #[test]
-#[should_panic(expected = "known bug purge_resend_told_unknown")]
 fn a_purges_second_resend_is_answered_as_long_as_nothing_else_has_changed() {
     tell(
         |_| {},
@@ -42,10 +41,24 @@ fn a_purges_second_resend_is_answered_as_long_as_nothing_else_has_changed() {
             apply(client, &upsert(client, [1], 0), 0).await;
             apply(client, &Operation::Purge, 1).await;
             let again = send(client, &Operation::Purge, 2).await;
-            assert!(
-                matches!(again, Attempt::Answered(_)),
-                "known bug purge_resend_told_unknown: {again:?}"
-            );
+            assert!(matches!(again, Attempt::Answered(_)), "{again:?}");
+        },
+    );
+}
+
+/// The node is sent the very same as by one call whose first reply was lost, which must change nothing.
+#[test]
+fn an_older_sdks_repeat_that_could_be_a_late_resend_is_told_unknown_and_changes_nothing() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = upsert(client, [1], 0);
+            for (change, retry_count) in [(&write, 0), (&write, 1), (&remove(1), 0)] {
+                apply(client, change, retry_count).await;
+            }
+            assert_eq!(send(client, &write, 0).await, REFUSED);
+            assert_eq!(send(client, &write, 1).await, Attempt::Unknown);
+            assert_eq!(ids(client).await, Some(vec![]));
         },
     );
 }
