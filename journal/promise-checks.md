@@ -613,7 +613,7 @@ Three were reworded along with the product: W13 let a first schema be thrown awa
 | W7 | Held at `3a857c92`: 57. |
 | W8 | Held at `3a857c92`: 1,703,751. |
 | W9 | **Open:** [frozen_router](bugs/frozen_router.md) |
-| W11 | **Open:** [repeat_told_unknown](bugs/repeat_told_unknown.md), [second_deletion_told_unknown](bugs/second_deletion_told_unknown.md) |
+| W11 | Now limits: [repeat_told_unknown](bugs/repeat_told_unknown.md), [second_deletion_told_unknown](bugs/second_deletion_told_unknown.md) |
 | W19 | **Open:** [transport_copies_deletion](bugs/transport_copies_deletion.md) |
 | W24 | **Open:** [deletion_forgets_receipts](bugs/deletion_forgets_receipts.md) |
 | Q1 | Held at `3a857c92`: 62,344 |

@@ -4,17 +4,14 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 690: 4 open, 3 partly fixed, 25 limit, 644 fixed, 11 withdrawn, 3 refuted.
+There are 693: 3 open, 1 partly fixed, 27 limit, 648 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
 | [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | partly fixed | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | open | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
 | [full_restart_under_a_limit](full_restart_under_a_limit.md) | open | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
-| [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
 | [throttle_misses_its_bounds](throttle_misses_its_bounds.md) | open | lost service | Processes share a bucket's rate limit unequally, and keep badly to a low one |
-| [purge_resend_told_unknown](purge_resend_told_unknown.md) | open | broken promise | A purge's second resend is told that its outcome is unknown, though nothing has changed |
-| [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an older SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [lost_last_entry](lost_last_entry.md) | limit | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
 | [missing_head](missing_head.md) | limit | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
 | [wrong_head](wrong_head.md) | limit | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
@@ -23,6 +20,7 @@ There are 690: 4 open, 3 partly fixed, 25 limit, 644 fixed, 11 withdrawn, 3 refu
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | limit | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
 | [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | limit | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | limit | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
+| [second_deletion_told_unknown](second_deletion_told_unknown.md) | limit | lost service | An old SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | limit | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | limit | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [two_losses_after_a_restart](two_losses_after_a_restart.md) | limit | lost service | Two losses just after the survivor has rejoined across a split need an operator |
@@ -35,6 +33,7 @@ There are 690: 4 open, 3 partly fixed, 25 limit, 644 fixed, 11 withdrawn, 3 refu
 | [pins_move_together](pins_move_together.md) | limit | broken promise | Pins that move to one node pass a key's limit |
 | [purge_done_before_late_put](purge_done_before_late_put.md) | limit | broken promise | A PUT that timed out can land after a purge is done |
 | [purges_take_longer](purges_take_longer.md) | limit | broken promise | The deadline for purging was lengthened, and gained exceptions |
+| [repeat_told_unknown](repeat_told_unknown.md) | limit | broken promise | After a failure, an older SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
 | [restart_slows_a_query](restart_slows_a_query.md) | limit | broken promise | With sponsors, a query now and then takes over 90 ms in a rolling restart |
 | [restarts_stop_sweeps](restarts_stop_sweeps.md) | limit | broken promise | Nothing is collected while no node lasts for a grace period |
 | [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | limit | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
@@ -636,6 +635,7 @@ There are 690: 4 open, 3 partly fixed, 25 limit, 644 fixed, 11 withdrawn, 3 refu
 | [null_vector_across](null_vector_across.md) | fixed | broken promise | Across namespaces, a filter for rows that lack a vector got a 400 |
 | [old_owner_collects_a_restore_point](old_owner_collects_a_restore_point.md) | fixed | broken promise | During an upgrade, `verify` called a sound namespace damaged |
 | [old_restore_is_called_changed](old_restore_is_called_changed.md) | fixed | broken promise | A namespace that an earlier release restored was called changed |
+| [one_copy_of_a_body](one_copy_of_a_body.md) | fixed | broken promise | A node that reached no peer gave a 202 with one copy of the body |
 | [one_key_holds_up_collection](one_key_holds_up_collection.md) | fixed | broken promise | One object that could not be deleted kept other deleted rows in the bucket for good |
 | [options_parsed_inexactly](options_parsed_inexactly.md) | fixed | broken promise | Options and constants with many digits are read slightly wrong |
 | [outage_noticed_late](outage_noticed_late.md) | fixed | broken promise | After reads had been cut off, an outage was noticed up to 8 s late |
@@ -652,9 +652,11 @@ There are 690: 4 open, 3 partly fixed, 25 limit, 644 fixed, 11 withdrawn, 3 refu
 | [purge_misses_restores_late_put](purge_misses_restores_late_put.md) | fixed | broken promise | A purge gave a killed restore's PUT no time to land |
 | [purge_of_nothing_kept](purge_of_nothing_kept.md) | fixed | broken promise | A deleted namespace that kept no past seemed purged while its rows were in the bucket |
 | [purge_on_versioned_bucket](purge_on_versioned_bucket.md) | fixed | broken promise | A purge said that it was done on a bucket that keeps old versions |
+| [purge_resend_told_unknown](purge_resend_told_unknown.md) | fixed | broken promise | A purge's second resend is told that its outcome is unknown, though nothing has changed |
 | [purge_status_ends_in_404](purge_status_ends_in_404.md) | fixed | broken promise | The status of a killed restore's purge ended in a 404 |
 | [reads_wait_into_an_outage](reads_wait_into_an_outage.md) | fixed | broken promise | A read that was under way as an outage began waited up to 20 s for its 503 |
 | [refusal_has_no_request_id](refusal_has_no_request_id.md) | fixed | broken promise | Early refusals had no request id |
+| [refused_body_told_unknown](refused_body_told_unknown.md) | fixed | broken promise | The second fetch of a refused body of over 1 KiB was told that its outcome was unknown |
 | [refused_copy_logged_as_done](refused_copy_logged_as_done.md) | fixed | broken promise | The audit log showed a refused copy in the background as done |
 | [refused_fetch_names_nothing](refused_fetch_names_nothing.md) | fixed | broken promise | The denial of an SDK's deletion was logged with no operation, namespace or actor |
 | [refused_write_makes_typo_match](refused_write_makes_typo_match.md) | fixed | broken promise | A refused request made a mistyped name match |
@@ -685,6 +687,7 @@ There are 690: 4 open, 3 partly fixed, 25 limit, 644 fixed, 11 withdrawn, 3 refu
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
 | [sweeps_fall_behind](sweeps_fall_behind.md) | fixed | broken promise | Under a fast churn of names, deleted rows outlasted their deadline, and markers and receipts piled up |
 | [sweeps_miss_unlisted_name](sweeps_miss_unlisted_name.md) | fixed | broken promise | On SeaweedFS, no sweep visited `docs.versions` |
+| [token_begins_late](token_begins_late.md) | fixed | broken promise | An SDK's call that had raised an error could still be applied for four minutes |
 | [undelete_doubles_purge_deadline](undelete_doubles_purge_deadline.md) | fixed | broken promise | After an undeletion, a deleted row stayed for a second retention |
 | [undo_misses_spare](undo_misses_spare.md) | fixed | broken promise | `as_of` and `undelete` gave a 500, though a spare key still held the entry |
 | [upgrade_replaces_namespace_for_tools](upgrade_replaces_namespace_for_tools.md) | fixed | broken promise | In a rolling upgrade, the tools said that a namespace had been replaced |

@@ -1,10 +1,8 @@
 # A purge's second resend is told that its outcome is unknown, though nothing has changed
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** broken promise
-- **Workaround:** Send an `Idempotency-Key`, or make the call anew.
 - **Test:** `a_purges_second_resend_is_answered_as_long_as_nothing_else_has_changed` in `testing/simulation/tests/scenarios/repeats.rs`
-- **Left:** It is expected to fail. The purge has been applied once, and nothing is lost.
 
 ## How it showed
 
@@ -14,4 +12,8 @@ and [a second reading](../retired-tests/README.md) put it back.
 
 ## Cause
 
-It came with [the one rule for resends](../one-rule-for-resends.md), and was not traced further. No SDK that sends only a count can purge.
+A purge always counts as a change, so one that may be a resend was refused. `78f40ed8` had noted in its receipts which changes could be repeated, and that went with [the one rule](../one-rule-for-resends.md).
+
+## Fix
+
+All that a second purge can do wrong is to end history that came after the first. So one that may be a resend is applied if the namespace has no history. That needs nothing in the receipt, and is right for a new call too.

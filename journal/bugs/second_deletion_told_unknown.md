@@ -1,10 +1,10 @@
 # An old SDK cannot delete one name twice in five minutes without a key
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Harm:** lost service
 - **Workaround:** Upgrade the SDK, or send a key.
 - **Test:** `test_without_keys_a_name_can_be_used_and_deleted_twice` in `tests/clients/resends/test_copied_deletions.py`; `test_a_loader_can_clear_and_fill_a_namespace_again_and_again` in `tests/clients/resends/test_repeats.py`
-- **Left:** With an SDK that does not send `Prefer: respond-async`, such as 1.21, the second deletion of a name in five minutes raises an error and deletes nothing. It works with an `Idempotency-Key`. `test_an_old_sdk_can_use_and_delete_a_name_twice` is expected to fail.
+- **Left:** With an SDK that does not send `Prefer: respond-async`, such as 1.21, the second deletion of a name in five minutes raises an error and deletes nothing. It works with an `Idempotency-Key`. `test_an_old_sdks_second_deletion_of_a_name_is_told_unknown_and_deletes_nothing` shows that.
 
 ## How it showed
 
@@ -12,7 +12,8 @@ The author of [the fix for a deletion that took effect twice](async_delete_appli
 
 ## Cause
 
-The node receives the same bytes whether the second deletion is a new call or the transport's copy of the first.
+The node receives the same bytes whether the second deletion is a new call or the transport's copy of the first. Both have a count of 0 and come on a live connection, after the name was
+written again, if need be by another client. So a server either refuses both or applies both, and applying the copy erases a namespace.
 
 ## What was tried
 

@@ -90,7 +90,7 @@ failure beside the form that passes. The reader has not checked these changes.
 | 7 | Mended | Each case passes with 0 and with 3. A second test runs the sample of pairs with the other choice |
 | 8 | Mended | No audit ends in that case. It reads 74 KB in 1.22 rounds |
 | 9 | Mended | Both hold 0.99. On several threads, plain `ANN` found all 3,552 rows |
-| 10 | Open bug: [purge_resend_told_unknown](../bugs/purge_resend_told_unknown.md) | The count of 2 gets an unknown outcome |
+| 10 | Since fixed: [purge_resend_told_unknown](../bugs/purge_resend_told_unknown.md) | The count of 2 gets an unknown outcome |
 | 11 | Mended | The twin with a key comes on an open connection, and then on a closed one |
 | 12 | Mended | Both the declaration and the drop take effect |
 

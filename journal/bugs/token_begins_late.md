@@ -1,0 +1,17 @@
+# An SDK's call that had raised an error could still be applied for four minutes
+
+- **Status:** fixed
+- **Harm:** broken promise
+- **Test:** `a_token_can_begin_its_change_after_one_timeout_but_not_much_later` in `testing/simulation/tests/scenarios/deferrals.rs`
+
+## How it showed
+
+[A tester](../testers-of-format-8.md) held a fetch back until its call had failed, deleted the row, and let the fetch through. The row came back.
+A token could begin its change for as long as its receipt was sure to outlast it, which has nothing to do with how long its client waits.
+
+## Fix
+
+A token begins a change for 75 s. It is answered from its receipt for five minutes, as before. Sixty seconds would be too few: an SDK whose fetch is
+lost waits for that long, pauses for up to 8 s, and only then fetches again. A copy in the background keeps its four minutes, since nodes resend that themselves.
+
+Within those 75 s the outcome of a call that raised is still unknown. No server can tell a held fetch from the SDK's own next one.
