@@ -11,5 +11,5 @@ could not be parsed, or that its API key might not make, left no receipt.
 
 ## Fix
 
-Such a refusal of a held body now leaves a receipt, as any other refusal does. If the namespace does not exist the receipt quotes nothing, since the body may have named a customer's key.
+Such a refusal of a held body now leaves a receipt, as any other refusal does. The receipt quotes nothing of the body, since that may have named a customer's key.
 A request that brings its own body needs none: the same bytes get the same refusal.

@@ -116,8 +116,12 @@ impl Owner {
         // A body that was not parsed may inflate without end, and a token's key needs no hash of it.
         let bodiless = Request { body: Bytes::new(), gzipped: false, ..work.request.clone() };
         let identity = identity::of(&self.host, &self.cluster, &bodiless).await;
-        let refused = self.namespaces.refuse(&work.call, identity, refusal).await;
-        refused.err().unwrap_or(Error::Ambiguous.into())
+        // It may also have named a customer's key.
+        let stored = Refusal::without_values(&refusal).unwrap_or_else(|| refusal.clone());
+        match self.namespaces.refuse(&work.call, identity, stored.clone()).await {
+            Err(Failure::Error(answer)) if answer == stored => refusal.into(),
+            answer => answer.err().unwrap_or(Error::Ambiguous.into()),
+        }
     }
 
     /// The fetch of a deferred change whose body was left with its `holders`.

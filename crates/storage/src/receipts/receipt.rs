@@ -150,6 +150,18 @@ impl Refusal {
         })
     }
 
+    /// The same kind of error, fit to be stored without a customer's key. `None` if that kind quotes nothing of a
+    /// request's body.
+    pub fn without_values(error: &Error) -> Option<Error> {
+        let kind = match error {
+            Error::Invalid(_) => Error::Invalid,
+            Error::WrongShape(_) => Error::WrongShape,
+            Error::TooLarge(_) => Error::TooLarge,
+            _ => return None,
+        };
+        Some(kind("this write was refused when it was first sent".into()))
+    }
+
     fn text(&self) -> &str {
         let (Self::Invalid(text)
         | Self::WrongShape(text)

@@ -13,7 +13,7 @@ use freshet_host::{Instant, Share};
 use freshet_model::{Error, Schema, WriteOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::position::Position;
-use freshet_storage::receipts::{RequestHash, listed_id_bytes};
+use freshet_storage::receipts::{Refusal, RequestHash, listed_id_bytes};
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
 
 use super::bind::bind;
@@ -333,7 +333,7 @@ impl GroupCommit {
         // A refusal may quote a value, and a namespace that does not exist has no key to store it under.
         if self.sequencer.schema().is_none()
             && submission.content.names_a_key()
-            && let Some(unquoted) = answer.as_ref().err().and_then(without_values)
+            && let Some(unquoted) = answer.as_ref().err().and_then(Refusal::without_values)
         {
             let _unquoted = self.sequencer.record(identity, Err(unquoted), backlog, time);
             return Some(answer);
@@ -460,15 +460,4 @@ async fn resolve(
     }
     let mut fetched = reading.fetched.clone();
     Box::pin(resolution.fetching(tenure, &mut fetched, |resolved| resolved)).await?.map(Some)
-}
-
-/// `None` if refusals of this kind quote nothing of a request's body.
-fn without_values(refusal: &Error) -> Option<Error> {
-    let kind = match refusal {
-        Error::Invalid(_) => Error::Invalid,
-        Error::WrongShape(_) => Error::WrongShape,
-        Error::TooLarge(_) => Error::TooLarge,
-        _ => return None,
-    };
-    Some(kind("this write was refused when it was first sent".into()))
 }

@@ -237,8 +237,7 @@ impl Writer {
         identity: Identity,
         answer: Answer,
     ) -> Result<WriteOutcome, Failure> {
-        // A request that could not be parsed may name one.
-        self.answer_unchanged_at(Target::Log { names_a_key: true }, call, identity, answer).await
+        self.answer_unchanged_at(Target::Log { names_a_key: false }, call, identity, answer).await
     }
 
     /// See [`Self::answer_unchanged`].
