@@ -18,6 +18,8 @@ use crate::rotation::Rotation;
 
 /// A vector shorter than this is coded as zero, since its squares would underflow.
 pub const NEGLIGIBLE_LENGTH: f32 = 1e-15;
+/// No centroid is measured as nearer than this.
+pub const LEAST_DISTANCE: f32 = f32::MIN_POSITIVE;
 /// The relative error of an estimate's `f32` arithmetic, with room to spare.
 pub const ROUNDING: f32 = 4e-6;
 
@@ -78,8 +80,7 @@ impl RoundedQuery {
         batch.score(self.weights(), distances);
         // Rounding can make a distance negative, and only damage can make it infinite or NaN.
         for distance in distances {
-            *distance =
-                if *distance < f32::MAX { distance.max(f32::MIN_POSITIVE) } else { f32::MAX };
+            *distance = if *distance < f32::MAX { distance.max(LEAST_DISTANCE) } else { f32::MAX };
         }
     }
 

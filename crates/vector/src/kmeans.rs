@@ -110,7 +110,7 @@ fn assign(points: &Points, rows: &[u32], centroids: &Codes) -> Vec<Vec<u32>> {
 
 /// For each of `rows`, the nearest centroid among `options`; the earliest, if several are.
 fn choose(points: &Points, rows: &[u32], centroids: &Codes, options: &[u32]) -> Vec<u32> {
-    let mut panel = Panel::new(centroids.rows(), options);
+    let panel = Panel::new(centroids.rows(), options);
     let mut choices = Vec::with_capacity(rows.len() + Panel::ROWS);
     let mut each = points.each(rows);
     while let Some(first) = each.next() {

@@ -4,6 +4,7 @@ use std::arch::x86_64::*;
 
 use super::batch::{Batch, Line, PANEL_ROWS, STEP_ROWS, prefetch_row};
 use super::layout::{Factors, LANE_BYTES, LINE_BYTES, Weights};
+use super::panel::Offsets;
 
 /// # Safety
 /// `weights` must have a value for each dimension of the batch's shape, which has `FIELDS`, and
@@ -218,7 +219,7 @@ fn lane_numbers() -> __m512i {
     zerocopy::transmute!([0i32, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15])
 }
 
-/// See [`super::Panel::nearest`].
+/// See [`super::Panel::measure_nearest`].
 ///
 /// # Safety
 /// Each of `rows` must have `dimensions` values, a multiple of four.
@@ -227,7 +228,8 @@ pub unsafe fn nearest(
     panel: &[Line],
     dimensions: usize,
     rows: &[Weights<'_>; PANEL_ROWS],
-) -> [usize; PANEL_ROWS] {
+    offsets: &Offsets,
+) -> [(usize, f32); PANEL_ROWS] {
     let mut least = [_mm512_set1_ps(f32::INFINITY); PANEL_ROWS];
     let mut places = [_mm512_setzero_si512(); PANEL_ROWS];
     // SAFETY: a line is an aligned register's worth of bytes.
@@ -251,15 +253,17 @@ pub unsafe fn nearest(
                 _mm512_cvtepi32_ps(_mm512_sub_epi32(twice, _mm512_set1_epi32(255 * row.sum)));
             let gained = _mm512_mul_ps(_mm512_set1_ps(row.gain), dots);
             let score = _mm512_sub_ps(bias, _mm512_mul_ps(scale, gained));
+            let score = _mm512_add_ps(_mm512_set1_ps(offsets.added[index]), score);
+            let score = _mm512_max_ps(score, _mm512_set1_ps(offsets.least));
             let better = _mm512_cmp_ps_mask::<_CMP_LT_OQ>(score, least[index]);
             least[index] = _mm512_mask_mov_ps(least[index], better, score);
             places[index] = _mm512_mask_mov_epi32(places[index], better, here);
         }
     }
     std::array::from_fn(|index| {
-        let overall = _mm512_set1_ps(_mm512_reduce_min_ps(least[index]));
-        let winners = _mm512_cmp_ps_mask::<_CMP_EQ_OQ>(least[index], overall);
-        _mm512_mask_reduce_min_epu32(winners, places[index]) as usize
+        let overall = _mm512_reduce_min_ps(least[index]);
+        let winners = _mm512_cmp_ps_mask::<_CMP_EQ_OQ>(least[index], _mm512_set1_ps(overall));
+        (_mm512_mask_reduce_min_epu32(winners, places[index]) as usize, overall)
     })
 }
 

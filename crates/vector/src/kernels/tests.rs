@@ -100,6 +100,32 @@ fn every_instruction_set_finds_the_first_nearest_centroid() {
 }
 
 #[test]
+fn a_panel_measures_the_very_distances_that_a_batch_scores_at_every_width() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(2);
+    for width in [Width::One, Width::Two, Width::Four, Width::Eight] {
+        let shape = CodeLayout::new(width, 256);
+        let samples: [_; Panel::ROWS] = std::array::from_fn(|_| sample(shape, false, &mut random));
+        let codes = CodeRows { shape, first_row: 0, bytes: &samples[0].0 };
+        let rows = samples.each_ref().map(|(_, values)| weights(values));
+        let options: Vec<u32> = (0..37).map(|_| random.random_range(0..ROWS)).collect();
+        // The second makes ties.
+        for least in [f32::NEG_INFINITY, f32::MIN_POSITIVE] {
+            let offsets = Offsets { added: std::array::from_fn(|it| it as f32 * 0.7), least };
+            let expected: [_; Panel::ROWS] = std::array::from_fn(|index| {
+                let score = |row: &u32| scalar_score(codes, *row, rows[index]);
+                let distances =
+                    options.iter().map(|it| (offsets.added[index] + score(it)).max(least));
+                distances.enumerate().min_by(|left, right| left.1.total_cmp(&right.1)).unwrap()
+            });
+            for simd in Simd::available() {
+                let found = Panel::new_on(simd, codes, &options).measure_nearest(&rows, &offsets);
+                assert_eq!(found, expected, "{simd:?} {width:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn sums_include_the_dimensions_beyond_the_last_whole_lane() {
     for length in [1, 15, 16, 17, 100] {
         let left: Vec<f32> = (1..=length).map(|value| value as f32).collect();

@@ -6,8 +6,9 @@ use zerocopy::transmute;
 
 use crate::kernels::batch::{Line, PANEL_ROWS};
 use crate::kernels::layout::Weights;
+use crate::kernels::panel::Offsets;
 
-/// See [`crate::kernels::Panel::nearest`]. It takes eight centroids at a time.
+/// See [`crate::kernels::Panel::measure_nearest`]. It takes eight centroids at a time.
 ///
 /// `maddubs` would saturate on whole bytes. So each is taken less 128, and gives its sign to the weight.
 ///
@@ -18,7 +19,8 @@ pub unsafe fn nearest(
     panel: &[Line],
     dimensions: usize,
     rows: &[Weights<'_>; PANEL_ROWS],
-) -> [usize; PANEL_ROWS] {
+    offsets: &Offsets,
+) -> [(usize, f32); PANEL_ROWS] {
     let mut least = [_mm256_set1_ps(f32::INFINITY); PANEL_ROWS];
     let mut places = [_mm256_setzero_si256(); PANEL_ROWS];
     let mut here = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
@@ -48,6 +50,8 @@ pub unsafe fn nearest(
                 let dots = _mm256_cvtepi32_ps(_mm256_add_epi32(twice, _mm256_set1_epi32(row.sum)));
                 let gained = _mm256_mul_ps(_mm256_set1_ps(row.gain), dots);
                 let score = _mm256_sub_ps(bias, _mm256_mul_ps(scale, gained));
+                let score = _mm256_add_ps(_mm256_set1_ps(offsets.added[index]), score);
+                let score = _mm256_max_ps(score, _mm256_set1_ps(offsets.least));
                 let better = _mm256_castps_si256(_mm256_cmp_ps::<_CMP_LT_OQ>(score, least[index]));
                 least[index] = _mm256_min_ps(score, least[index]);
                 places[index] = _mm256_blendv_epi8(places[index], here, better);
@@ -60,6 +64,6 @@ pub unsafe fn nearest(
             (transmute!(least[index]), transmute!(places[index]));
         let overall = least.into_iter().fold(f32::INFINITY, f32::min);
         let place = |lane: usize| if least[lane] == overall { places[lane] } else { u32::MAX };
-        (0..8).map(place).fold(u32::MAX, u32::min) as usize
+        ((0..8).map(place).fold(u32::MAX, u32::min) as usize, overall)
     })
 }
