@@ -4,12 +4,15 @@
 
 use freshet_format::Damaged;
 use freshet_model::{AttributeId, Document, Float, Id, Scalar, ScalarType, Schema, Value, Vectors};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::key::Key;
 use crate::validate;
 
 const USUAL_ITEM_BYTES: usize = 24;
+const USUAL_ROW_BYTES: usize = 192;
+/// A merge takes rows in order of id, from all over its inputs. So each is loaded this far ahead.
+pub(crate) const ROWS_AHEAD: usize = 16;
 
 /// A [`Scalar`] that borrows its bytes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -19,9 +22,9 @@ pub(crate) enum Element<'a> {
     Uint(u64),
     Float(f64),
     String(&'a str),
-    Uuid(&'a [u8]),
+    Uuid(#[serde(serialize_with = "at_once")] &'a [u8]),
     Datetime(i64),
-    Bytes(&'a [u8]),
+    Bytes(#[serde(serialize_with = "at_once")] &'a [u8]),
 }
 
 impl<'a> Element<'a> {
@@ -73,7 +76,9 @@ impl<'a> Element<'a> {
         match self {
             Self::String(text) => 4 + text.len() as u64,
             Self::Bytes(bytes) => 4 + bytes.len() as u64,
-            other => other.to_scalar().map_or(0, |scalar| scalar.logical_bytes()),
+            Self::Uuid(bytes) => bytes.len() as u64,
+            Self::Bool(_) => 1,
+            Self::Int(_) | Self::Uint(_) | Self::Float(_) | Self::Datetime(_) => 8,
         }
     }
 }
@@ -83,17 +88,13 @@ impl<'a> Element<'a> {
 pub(crate) struct Cell<'a> {
     pub attribute: AttributeId,
     pub array: bool,
+    #[serde(serialize_with = "at_once")]
     elements: &'a [u8],
 }
 
 impl<'a> Cell<'a> {
     pub fn elements(self) -> Items<'a, Element<'a>> {
         Items::new(self.elements)
-    }
-
-    /// Starts to load its first element.
-    pub fn prefetch(self) {
-        self.elements().prefetch();
     }
 
     /// Its elements, provided that they are strings.
@@ -148,6 +149,7 @@ impl<'a, T> Items<'a, T> {
 impl<'a, T: Deserialize<'a>> Iterator for Items<'a, T> {
     type Item = Result<T, Damaged>;
 
+    #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         let bytes = std::mem::take(&mut self.rest);
         (!bytes.is_empty()).then(|| {
@@ -181,6 +183,11 @@ impl<'a> Cells<'a> {
 pub(crate) struct StoredRow<'a>(pub &'a [u8]);
 
 impl<'a> StoredRow<'a> {
+    /// Starts to load its beginning.
+    pub fn prefetch(self) {
+        freshet_vector::prefetch(&self.0[..self.0.len().min(USUAL_ROW_BYTES)]);
+    }
+
     /// The id, and the cells in ascending order of attribute.
     pub fn split(self) -> Result<(Element<'a>, Cells<'a>), Damaged> {
         let (id, rest) = take(self.0)?;
@@ -246,10 +253,16 @@ pub(crate) fn encode(document: &Document, out: &mut Vec<u8>) {
     }
 }
 
+/// serde would write the same bytes one at a time.
+fn at_once<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
 fn append(value: &impl Serialize, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("writing to memory succeeds");
 }
 
+#[inline]
 fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Damaged> {
     postcard::take_from_bytes(bytes).map_err(Damaged::new)
 }

@@ -14,7 +14,7 @@ use crate::index::text::OldIndex;
 use crate::index::{Builder, Indexes, Inputs, Kind, NewRows, Origin, Source};
 use crate::key::Key;
 use crate::postings::Postings;
-use crate::row::StoredRow;
+use crate::row::{ROWS_AHEAD, StoredRow};
 
 /// Fewer codes do not pay for a request and a file of their own.
 const MIN_CODE_PART_BYTES: u64 = 1 << 20;
@@ -109,9 +109,9 @@ pub(super) fn build(
     // Members that know of no second rotation know of no code part either.
     let is_divided = matches!(rotation, Rotation::DrawnTwice(_))
         && (has_detail || always.end - index_offset >= MIN_CODE_PART_BYTES);
-    let tombstones = Postings::new(tombstones.into_iter().map(|id| (id, 0)).collect());
+    let tombstones = Postings::of_sorted(tombstones.into_iter().map(|id| (id, 0)));
     let tombstones = Dictionary::write(&tombstones, &mut writer)?;
-    let ids = Postings::new(ids.into_iter().zip(row_numbers.iter().copied()).collect());
+    let ids = Postings::of_sorted(ids.into_iter().zip(row_numbers.iter().copied()));
     let ids = Column::write(rows, &ids, None, &mut writer)?;
     let mut prefetches = Vec::new();
     let indexes = indexes.finish(&row_numbers, &mut writer, &mut prefetches)?;
@@ -178,7 +178,9 @@ pub(super) fn survey(
         vectors.map(|(_, it)| u64::from(it.dimensions) * size_of::<f32>() as u64).sum()
     };
     let (mut sizes, bytes_of_every_row) = (Vec::with_capacity(rows.len()), vector_bytes(None));
-    for row in rows {
+    let has_nullable = schema.vectors.iter().any(|it| it.presence.is_some());
+    for (place, row) in rows.iter().enumerate() {
+        rows.get(place + ROWS_AHEAD).inspect(|later| later.prefetch());
         let (id, cells) = row.split()?;
         let mut logical_bytes = bytes_of_every_row + id.logical_bytes();
         let mut previous = None;
@@ -189,7 +191,7 @@ pub(super) fn survey(
             ensure(fits && previous < Some(index), "row does not fit the schema")?;
             previous = Some(index);
             populated[index] = Some(cell.attribute);
-            logical_bytes += vector_bytes(Some(cell.attribute));
+            logical_bytes += if has_nullable { vector_bytes(Some(cell.attribute)) } else { 0 };
             for element in cell.elements() {
                 logical_bytes += element?.logical_bytes();
             }

@@ -6,11 +6,8 @@ use freshet_model::{Attribute, AttributeId};
 use super::stored::Column;
 use crate::dictionary::has_short_fences;
 use crate::index::kind::{Benefit, Builder, NewRows, Prefetch, cover};
-use crate::postings::Postings;
-use crate::row::{Cell, Cells};
-
-/// A merge takes rows in order of id, from all over its inputs. So each is loaded this far ahead.
-const ROWS_AHEAD: usize = 16;
+use crate::postings::PostingsBuilder;
+use crate::row::{Cells, ROWS_AHEAD};
 
 pub(crate) struct ColumnsBuilder<'a>(pub NewRows<'a>);
 
@@ -25,16 +22,20 @@ impl Builder for ColumnsBuilder<'_> {
     ) -> Result<Self::Layout, Damaged> {
         let NewRows { schema, stored, populated, .. } = self.0;
         // Each row's cells that no column has taken yet. Attributes ascend here as they do in a row.
-        let cells = stored.iter().map(|row| Ok(row.split()?.1));
+        let cells = stored.iter().enumerate().map(|(place, row)| {
+            stored.get(place + ROWS_AHEAD).inspect(|later| later.prefetch());
+            Ok(row.split()?.1)
+        });
         let mut unread: Vec<Cells<'_>> = cells.collect::<Result<_, Damaged>>()?;
         let mut columns = Vec::new();
         for &attribute in populated {
-            let cells = take_cells(attribute, &mut unread, row_numbers)?;
             let declared = &schema.attributes[usize::from(attribute.0)];
             if !declared.filterable {
                 continue;
             }
-            let Some(column) = write_column(declared, cells, stored.len() as u32, writer)? else {
+            let Some(column) =
+                write_column((attribute, declared), &mut unread, row_numbers, writer)?
+            else {
                 continue;
             };
             // A filter estimates its matches from a dictionary's fences, unless it has just one page.
@@ -49,50 +50,30 @@ impl Builder for ColumnsBuilder<'_> {
     }
 }
 
-/// Takes the cell of `attribute` from each row whose next unread cell it is.
-fn take_cells<'a>(
-    attribute: AttributeId,
-    unread: &mut [Cells<'a>],
-    row_numbers: &[u32],
-) -> Result<Vec<(Cell<'a>, u32)>, Damaged> {
-    let mut cells = Vec::new();
-    for (place, row) in (0..unread.len()).zip(row_numbers) {
-        unread.get(place + ROWS_AHEAD).inspect(|later| later.prefetch());
-        cells.extend(unread[place].seek(attribute)?.map(|cell| (cell, *row)));
-    }
-    Ok(cells)
-}
-
-/// `None` if the column would make the directory large. Queries then read the rows.
+/// Takes each row's cells up to that of `attribute`. `None` if the column would make the directory large.
+/// Queries then read the rows.
 fn write_column(
-    declared: &Attribute,
-    cells: Vec<(Cell<'_>, u32)>,
-    rows: u32,
+    (attribute, declared): (AttributeId, &Attribute),
+    unread: &mut [Cells<'_>],
+    row_numbers: &[u32],
     writer: &mut BlockWriter,
 ) -> Result<Option<Column>, Damaged> {
-    let (mut pairs, mut arrays) = (Vec::with_capacity(cells.len()), Vec::new());
-    let mut keys = Vec::new();
-    for (place, &(cell, row)) in cells.iter().enumerate() {
-        cells.get(place + ROWS_AHEAD).inspect(|(later, _)| later.prefetch());
+    let (mut postings, mut arrays) = (PostingsBuilder::default(), Vec::new());
+    for (place, &row) in (0..unread.len()).zip(row_numbers) {
+        unread.get(place + ROWS_AHEAD).inspect(|later| later.prefetch());
+        let Some(cell) = unread[place].seek(attribute)? else { continue };
         if declared.array {
             arrays.push(row);
-            // A merge is forecast by each row's distinct values, so repeats must not pile up.
-            keys.clear();
-            for element in cell.elements() {
-                keys.push(element?.key(declared.element)?);
-            }
-            keys.sort_unstable();
-            keys.dedup();
-            pairs.extend(keys.iter().map(|key| (*key, row)));
+            postings.push_all(cell.elements().map(|it| it?.key(declared.element)), row)?;
         } else {
-            pairs.push((cell.scalar()?.key(declared.element)?, row));
+            postings.push(cell.scalar()?.key(declared.element)?, row);
         }
     }
-    drop(cells);
-    pairs.sort_by_key(|(key, _)| *key);
-    if !has_short_fences(pairs.chunk_by(|left, right| left.0 == right.0).map(|it| it[0].0)) {
+    let postings = postings.finish();
+    let keys = postings.keys.view();
+    if !has_short_fences((0..keys.len()).filter_map(|ordinal| keys.get(ordinal).ok())) {
         return Ok(None);
     }
-    let postings = Postings::of_sorted(pairs);
-    Column::write(rows, &postings, declared.array.then_some(&arrays), writer).map(Some)
+    Column::write(unread.len() as u32, &postings, declared.array.then_some(&arrays), writer)
+        .map(Some)
 }

@@ -3,6 +3,8 @@
 //! It works as a [stored column](super::stored) does, but is small and in memory, so a test is
 //! evaluated at once for all of the chunk's rows.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 
 use freshet_format::Damaged;
@@ -13,7 +15,7 @@ use zerocopy::IntoBytes;
 
 use crate::bitmap;
 use crate::key::{Cut, Key, Side};
-use crate::postings::Postings;
+use crate::postings::{Postings, PostingsBuilder};
 use crate::predicate::{Predicate, Test};
 
 /// A set of a chunk's rows, on the stack for a chunk of ordinary size.
@@ -61,38 +63,37 @@ enum Present {
 }
 
 impl TailColumns {
-    /// Indexes the id and the filterable attributes of `documents`.
+    /// Indexes the id and the filterable attributes of `documents`, which ascend by id.
     pub fn new(schema: &Schema, documents: &[Document]) -> Self {
         let unindexed = schema.attributes.iter().zip(0..=u16::MAX).filter(|(it, _)| !it.filterable);
         let unindexed: Vec<_> = unindexed.map(|(_, index)| AttributeId(index)).collect();
-        let mut cells = Vec::new();
+        // For each attribute that some row has: those rows, and their keys.
+        let mut found = BTreeMap::<AttributeId, (Vec<u32>, PostingsBuilder<'_>)>::new();
         for (document, row) in documents.iter().zip(0u32..) {
-            cells.push((Field::Id, row, std::slice::from_ref(&document.id.0)));
             let attributes = document.attributes.iter();
-            cells.extend(
-                attributes.map(|(id, value)| (Field::Attribute(*id), row, value.elements())),
-            );
-        }
-        cells.retain(|(field, ..)| match field {
-            Field::Id => true,
-            Field::Attribute(attribute) => unindexed.binary_search(attribute).is_err(),
-        });
-        cells.sort_by_key(|(field, ..)| *field);
-        let columns = cells.chunk_by(|left, right| left.0 == right.0).map(|cells| {
-            let rows = cells.iter().map(|(_, row, _)| *row);
-            let present = if cells.len() < documents.len() / RARE_ONE_IN {
-                Present::Few(rows.collect())
-            } else {
-                let mut words = vec![0; bitmap::words_for(documents.len() as u32)];
-                rows.for_each(|row| bitmap::set(&mut words, row));
-                Present::Bitmap(words)
-            };
-            let mut pairs = Vec::with_capacity(cells.len());
-            for (_, row, elements) in cells {
-                pairs.extend(elements.iter().map(|element| (Key::of(element), *row)));
+            for (id, value) in attributes.filter(|(id, _)| unindexed.binary_search(id).is_err()) {
+                let (rows, postings) = found.entry(*id).or_default();
+                rows.push(row);
+                let keys = value.elements().iter().map(|it| Ok::<_, Infallible>(Key::of(it)));
+                let Ok(()) = postings.push_all(keys, row);
             }
-            (cells[0].0, Column::new(Postings::new(pairs), present))
+        }
+        let column = |rows: Vec<u32>, postings| {
+            if rows.len() < documents.len() / RARE_ONE_IN {
+                return Column::new(postings, Present::Few(rows));
+            }
+            let mut words = vec![0; bitmap::words_for(documents.len() as u32)];
+            bitmap::set_each(&mut words, &rows);
+            Column::new(postings, Present::Bitmap(words))
+        };
+        let ids = (!documents.is_empty()).then(|| {
+            let ids = Postings::of_sorted(documents.iter().map(|it| Key::of(&it.id.0)).zip(0..));
+            (Field::Id, column(ids.rows.clone(), ids))
         });
+        let attributes = found.into_iter();
+        let attributes = attributes
+            .map(|(id, (rows, postings))| (Field::Attribute(id), column(rows, postings.finish())));
+        let columns = ids.into_iter().chain(attributes);
         let (fields, mut columns): (_, Vec<_>) = columns.unzip();
         columns.shrink_to_fit();
         Self { fields, columns, unindexed }
