@@ -144,7 +144,8 @@ impl HttpService for CheckedClient {
             && encryption::add_headers(key_header, request.headers_mut()).map_err(failure)?;
         let mut expected = None;
         if call == Some(Call::Put) || is_part {
-            expected = Some(Expected::add_to(&mut request, &self.signer).await.map_err(failure)?);
+            expected =
+                Some(Expected::add_to(&mut request, &self.signer, has_key).await.map_err(failure)?);
         } else if has_key {
             self.signer.sign_again(&mut request).await.map_err(failure)?;
         }

@@ -118,9 +118,16 @@ impl Session {
         // The emulator stands in for other machines, so the nodes' use of this disk must not slow it.
         let disposable =
             ("FRESHET_DISPOSABLE".to_owned(), self.arguments.data.keep.is_none().to_string());
+        // The emulator stands for Amazon S3, to which a process sends this by default.
+        let checksum = ("AWS_CHECKSUM_ALGORITHM".into(), "crc64nvme".into());
         let options = Options {
             caches: self.caches.as_ref().map(|folder| folder.path().to_owned()),
-            environment: caches.map(share).into_iter().chain(threads).chain([disposable]).collect(),
+            environment: caches
+                .map(share)
+                .into_iter()
+                .chain(threads)
+                .chain([disposable, checksum])
+                .collect(),
             nodes: self.plan.nodes,
             indexers: self.plan.indexers,
             latency: wanted.latency,

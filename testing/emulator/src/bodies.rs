@@ -13,13 +13,15 @@ use crate::faults::Defect;
 use crate::links::Direction;
 use crate::store::{Intake, Piece};
 
+/// A `crc` that was sent becomes that of what arrived, for the reply.
 pub(crate) async fn receive(
     call: &Call,
     mut intake: Intake,
     body: Option<StreamingBlob>,
-    content_md5: Option<String>,
+    (content_md5, crc): (Option<String>, &mut Option<String>),
 ) -> S3Result<Intake> {
     let (start, mut chunks) = (Instant::now(), futures::stream::iter(body).flatten());
+    let mut own_crc = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
     while let Some(chunk) = chunks.next().await {
         let mut chunk = chunk.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
         if call.is_damaged() && intake.received_bytes() == 0 && !chunk.is_empty() {
@@ -29,11 +31,14 @@ pub(crate) async fn receive(
         while left > 0 {
             left -= call.carry(Direction::ToStore, left).await;
         }
+        own_crc.update(&chunk);
         intake = intake.push(chunk).await.map_err(internal)?;
         call.pace(start, intake.received_bytes()).await;
     }
     call.count(|counts| counts.put_bytes += intake.received_bytes());
-    let differs = content_md5.is_some_and(|sent| sent != STANDARD.encode(intake.md5()));
+    let own_crc = STANDARD.encode(own_crc.finalize().to_be_bytes());
+    let differs = content_md5.is_some_and(|sent| sent != STANDARD.encode(intake.md5()))
+        || crc.as_mut().is_some_and(|sent| std::mem::replace(sent, own_crc.clone()) != own_crc);
     if differs && !call.meets(Defect::IgnoresDigest) {
         return Err(s3_error!(BadDigest));
     }

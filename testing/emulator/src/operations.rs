@@ -101,7 +101,9 @@ impl S3 for Operations {
         let ssekms_key_id = input.ssekms_key_id;
         let key_name = key_name(input.server_side_encryption, ssekms_key_id.clone())?;
         let intake = self.shared.store.intake(false);
-        let part = receive(&call, intake, input.body, input.content_md5).await?.finish();
+        let mut checksum_crc64nvme = input.checksum_crc64nvme;
+        let digests = (input.content_md5, &mut checksum_crc64nvme);
+        let part = receive(&call, intake, input.body, digests).await?.finish();
         let is_unchecked = call.meets(Defect::IgnoresCondition)
             || call.meets(Defect::MatchesAbsentKey)
                 && holds(&self.shared.store, &key, &Condition::Absent)
@@ -117,7 +119,12 @@ impl S3 for Operations {
             save(&shared.store, Change::Put { key, parts: vec![part], condition, key_name }).await
         };
         let e_tag = Some(call.perform_change(saving).await?);
-        Ok(S3Response::new(PutObjectOutput { e_tag, ssekms_key_id, ..Default::default() }))
+        Ok(S3Response::new(PutObjectOutput {
+            e_tag,
+            ssekms_key_id,
+            checksum_crc64nvme,
+            ..Default::default()
+        }))
     }
 
     /// It takes as long as one connection would to carry the object, and counts as a PUT of no bytes.
@@ -220,11 +227,19 @@ impl S3 for Operations {
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
-        let UploadPartInput { bucket, key, body, upload_id, part_number, content_md5, .. } =
-            request.input;
+        let UploadPartInput {
+            bucket,
+            key,
+            body,
+            upload_id,
+            part_number,
+            content_md5,
+            mut checksum_crc64nvme,
+            ..
+        } = request.input;
         let call = self.admit(&request.extensions, PLAIN_PUT, &full_key(&bucket, &key)).await;
-        let part =
-            receive(&call, self.shared.store.intake(true), body, content_md5).await?.finish();
+        let digests = (content_md5, &mut checksum_crc64nvme);
+        let part = receive(&call, self.shared.store.intake(true), body, digests).await?.finish();
         let uploads = Arc::clone(&self.uploads);
         let adding = async move {
             let part = part.await.map_err(internal)?;
@@ -232,7 +247,7 @@ impl S3 for Operations {
             uploads.add(&upload_id, part_number, part).map(|()| tag)
         };
         let e_tag = Some(call.perform_change(adding).await?);
-        Ok(S3Response::new(UploadPartOutput { e_tag, ..Default::default() }))
+        Ok(S3Response::new(UploadPartOutput { e_tag, checksum_crc64nvme, ..Default::default() }))
     }
 
     async fn complete_multipart_upload(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::list::PaginatedListStore;
@@ -132,9 +132,15 @@ fn s3(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>
         .find_map(|key| builder.get_config_value(key));
     let plain_host = endpoint.as_deref().and_then(|endpoint| endpoint.strip_prefix("http://"));
     if !signing_chosen {
-        // The signature covers the body's MD5. A strong hash too is worth its CPU only where others
+        // The signature covers the body's digest. A strong hash too is worth its CPU only where others
         // could change the body on purpose.
         builder = builder.with_unsigned_payload(plain_host.is_none_or(is_loopback));
+    }
+    // It takes a fiftieth of the time of MD5, but not every store that speaks S3's protocol knows it.
+    if endpoint.as_deref().is_none_or(is_amazons)
+        && builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none()
+    {
+        builder = builder.with_checksum_algorithm(Checksum::CRC64NVME);
     }
     if plain_host.is_some() {
         builder = builder.with_allow_http(true);
@@ -236,6 +242,10 @@ fn client_options() -> ClientOptions {
 
 fn no_retries() -> RetryConfig {
     RetryConfig { max_retries: 0, ..RetryConfig::default() }
+}
+
+fn is_amazons(endpoint: &str) -> bool {
+    endpoint.trim_end_matches('/').ends_with(".amazonaws.com")
 }
 
 fn is_loopback(host_and_port: &str) -> bool {
