@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use indicatif::ProgressBar;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 /// A record with this key is a schema. No attribute's name may start with `$`.
@@ -76,8 +76,12 @@ pub(crate) fn is_vector(declaration: &Value) -> bool {
 }
 
 pub(super) fn encode_vector(elements: &[f32]) -> Result<Box<RawValue>> {
-    let bytes: Vec<u8> = elements.iter().flat_map(|element| element.to_le_bytes()).collect();
-    Ok(to_raw_value(&STANDARD.encode(bytes))?)
+    let bytes = Vec::from_iter(elements.iter().map(|element| element.to_le_bytes()));
+    let mut text = String::with_capacity(size_of_val(elements).div_ceil(3) * 4 + 2);
+    text.push('"');
+    STANDARD.encode_string(bytes.as_flattened(), &mut text);
+    text.push('"');
+    Ok(RawValue::from_string(text)?)
 }
 
 /// Checks a file's columns: each that is to be `dropped` is there, and no other would hide another.

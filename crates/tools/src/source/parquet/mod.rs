@@ -1,4 +1,4 @@
-//! Parquet, through the library's row reader, which needs no Arrow.
+//! Parquet, through the library's row reader, which needs no Arrow. Its [`vectors`] are read apart.
 //!
 //! Every column's type is mapped before a row is read, so a file that cannot be imported is
 //! refused whole.
@@ -6,6 +6,7 @@
 mod durations;
 mod pages;
 mod pandas;
+mod vectors;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
@@ -16,13 +17,14 @@ use freshet_model::request::{DATETIME_RANGE_MS, format_datetime};
 use indicatif::ProgressBar;
 use parquet::basic::{ConvertedType, LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::file::reader::{FileReader, SerializedFileReader};
-use parquet::record::Field;
 use parquet::record::reader::RowIter;
+use parquet::record::{Field, Row};
 use parquet::schema::types::{Type, TypePtr};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Number, Value, json};
 
 use self::pages::WithoutEmptyPages;
+use self::vectors::{NOT_ONLY_NUMBERS, VectorColumn};
 use super::record::{
     Declarations, Reader, Record, Source, check_columns, encode_vector, is_vector, nested_column,
     reading, significant_digits, vector_declaration,
@@ -116,8 +118,20 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
         Some((column.name.clone(), declaration))
     };
     let implied: Declarations = columns.iter().filter_map(declare).collect();
-    let rows =
-        RowIter::from_file_into(Box::new(WithoutEmptyPages(file))).project(Some(projection))?;
+    let mut apart = Vec::new();
+    for Column { name, .. } in columns.iter().filter(|it| vectors.contains(&it.name)) {
+        let column = VectorColumn::open(path, metadata.schema_descr(), name)?;
+        apart.extend(column.map(|column| (name.clone(), column)));
+    }
+    let is_in_rows = |field: &&TypePtr| apart.iter().all(|(name, _)| name != field.name());
+    let fields = Vec::from_iter(projection.get_fields().iter().filter(is_in_rows).cloned());
+    let rows: Box<dyn Iterator<Item = _> + Send> = if fields.is_empty() {
+        Box::new((0..row_count).map(|_| Ok(Row::new(Vec::new()))))
+    } else {
+        let projection = Type::group_type_builder(projection.name()).with_fields(fields).build()?;
+        let rows = RowIter::from_file_into(Box::new(WithoutEmptyPages(file)));
+        Box::new(rows.project(Some(projection))?)
+    };
     let columns = BTreeMap::from_iter(columns.into_iter().map(|it| (it.name.clone(), it)));
     let records = bar.wrap_iter(rows).zip(1u64..).map(move |(row, number)| {
         let (mut fields, mut record) = (VecDeque::from(row?.into_columns()), Record::new());
@@ -135,6 +149,11 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
                 let inner = inner.into_columns().into_iter();
                 fields.extend(inner.map(|(inner, field)| (format!("{name}.{inner}"), field)));
             }
+        }
+        for (name, column) in &mut apart {
+            let vector = column.read().with_context(|| format!("row {number}: column `{name}`"))?;
+            record
+                .insert(name.clone(), vector.map_or(Ok(RawValue::NULL.to_owned()), encode_vector)?);
         }
         Ok(record)
     });
@@ -220,7 +239,7 @@ impl Column {
             Field::ListInternal(list) if is_vector => {
                 let element = |field| number(field).map(|number| number as f32);
                 let elements: Option<Vec<f32>> = list.elements().iter().map(element).collect();
-                encode_vector(&elements.context("a vector must hold only numbers")?)
+                encode_vector(&elements.context(NOT_ONLY_NUMBERS)?)
             }
             _ if !is_lossy && number(field).is_some_and(f64::is_nan) => {
                 bail!("no attribute can hold NaN: take it for null with --lossy")
