@@ -11,6 +11,8 @@ pub struct Usage {
     /// Both are since the activity was last taken.
     requests: AtomicU64,
     search_nanos: AtomicU64,
+    /// The time of the searches before that.
+    earlier_search_nanos: AtomicU64,
     /// The searches that have begun and not ended, most of which are waiting for blocks.
     running: AtomicU64,
 }
@@ -60,11 +62,19 @@ impl Usage {
         output
     }
 
+    /// About all the time that threads have spent searching it.
+    pub(crate) fn search_time(&self) -> Duration {
+        let counts = [&self.earlier_search_nanos, &self.search_nanos];
+        Duration::from_nanos(counts.iter().map(|count| count.load(Ordering::Relaxed)).sum())
+    }
+
     /// Reads the counters and sets them back to zero.
     pub(super) fn take_activity(&self) -> Activity {
+        let search_nanos = self.search_nanos.swap(0, Ordering::Relaxed);
+        self.earlier_search_nanos.fetch_add(search_nanos, Ordering::Relaxed);
         Activity {
             requests: self.requests.swap(0, Ordering::Relaxed),
-            searching: Duration::from_nanos(self.search_nanos.swap(0, Ordering::Relaxed)),
+            searching: Duration::from_nanos(search_nanos),
             is_searching: self.running.load(Ordering::Relaxed) > 0,
         }
     }

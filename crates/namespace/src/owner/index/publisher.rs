@@ -171,6 +171,7 @@ impl Publisher {
         self.cancel_overtaken(&state, &purging);
         self.cancel_merges_that_delay_purging(&state, &purging);
         self.decide_on_late_folds(now);
+        self.schedule.note_search_time(self.tenure.replica.usage().search_time(), now);
         let backlog_limit_bytes = self.tenure.backlog.lock().limit_bytes();
         let indexed_to = state.position_after(0);
         let running = || self.merges.iter().map(|job| &job.replaces);

@@ -30,7 +30,11 @@ const MAX_FULL_FOLD_BYTES: u64 = 128 << 20;
 const MIN_FOLDS: usize = 6;
 
 /// A backlog of this size shows that writes come faster than one fold at a time could take them.
-pub(super) const SURGE_BYTES: u64 = 96 << 20;
+const SURGE_BYTES: u64 = 96 << 20;
+/// Few segments are worth their merges only to searches. So where those take under one part in this many
+/// of a core, as in an import, a few megabytes a second count as a surge.
+const SELDOM_SEARCHED_DIVISOR: u32 = 20;
+const SELDOM_SEARCHED_SURGE_BYTES: u64 = 8 << 20;
 /// In a surge, a row is rewritten only when that makes its segment this many times as large.
 const SURGE_GROWTH: u64 = 8;
 
@@ -99,6 +103,12 @@ pub(super) enum Writes {
     Steady,
     /// Merges would hold the writes up, and what they built would be merged again within seconds.
     Surging,
+}
+
+/// The backlog that shows a surge, in a namespace that lately took so much `searching` in this `span`.
+pub(super) fn surge_bytes(searching: Duration, span: Duration) -> u64 {
+    let is_seldom = searching < span / SELDOM_SEARCHED_DIVISOR;
+    if is_seldom { SELDOM_SEARCHED_SURGE_BYTES } else { SURGE_BYTES }
 }
 
 /// An entry that would take a fold past this size gets one of its own. With its text indexes, the

@@ -17,13 +17,16 @@ use freshet_storage::position::{Epoch, Position};
 use freshet_storage::retention::purging::{AT_ONCE, PurgeRequest, Purging};
 
 use super::losses::Losses;
-use super::policy::{self, QUIET_AFTER, SURGE_BYTES, Shape, Unfolded, Writes};
+use super::policy::{self, QUIET_AFTER, Shape, Unfolded, Writes};
 use crate::settings::Settings;
 use crate::state::TailEntry;
 
 /// Enough for small merges to go on behind two split ones, a large one and a middling one. A
 /// purge may have one more, so that it never waits for a place behind merges that could wait.
 const MAX_MERGES: usize = 5;
+
+/// How much a namespace is searched is judged over at least this time.
+const SEARCH_TIME_SPAN: Duration = Duration::from_secs(1);
 
 /// The pause after a job has failed.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(3));
@@ -113,6 +116,9 @@ pub(super) struct Schedule {
     last_write: Instant,
     /// When the backlog last showed a surge.
     surged_at: Option<Instant>,
+    surge_bytes: u64,
+    /// When that was chosen, and the time that searches had taken by then.
+    searched: (Instant, Duration),
     retry_from: Instant,
     backoff: Backoff,
     /// Since the last success.
@@ -142,6 +148,8 @@ impl Schedule {
             inherited_expiry,
             last_write: now,
             surged_at: None,
+            surge_bytes: policy::surge_bytes(Duration::ZERO, Duration::ZERO),
+            searched: (now, Duration::ZERO),
             retry_from: Instant::default(),
             backoff: RETRY_BACKOFF,
             failures: 0,
@@ -156,7 +164,7 @@ impl Schedule {
     pub fn plan(&mut self, facts: &Facts) -> Plan {
         let mut plan = Plan::default();
         self.last_write = facts.tail.back().map_or(self.last_write, |entry| entry.committed_at);
-        if facts.tail.iter().map(|entry| entry.backlog_bytes).sum::<u64>() >= SURGE_BYTES {
+        if facts.tail.iter().map(|entry| entry.backlog_bytes).sum::<u64>() >= self.surge_bytes {
             self.surged_at = Some(facts.now);
         }
         if !facts.indexers.is_empty() && facts.merge_limit_bytes > self.largest_limit_bytes {
@@ -181,6 +189,15 @@ impl Schedule {
             }
         }
         plan
+    }
+
+    /// Takes in all the time that searches have taken so far.
+    pub fn note_search_time(&mut self, total: Duration, now: Instant) {
+        let (since, earlier) = self.searched;
+        if now >= since + SEARCH_TIME_SPAN {
+            self.surge_bytes = policy::surge_bytes(total.saturating_sub(earlier), now - since);
+            self.searched = (now, total);
+        }
     }
 
     /// Has later plans put off the folds of small tails that began after `time`, or with `None` no folds.

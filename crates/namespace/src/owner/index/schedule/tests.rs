@@ -158,6 +158,18 @@ fn merges_are_put_off_through_a_surge_and_no_longer() {
 }
 
 #[test]
+fn a_modest_load_puts_merges_off_only_while_the_namespace_is_seldom_searched() {
+    let shape = Shape { bytes: 20 << 20, rows: 10, ..Shape::default() };
+    let segments = &[1, 2, 3].map(|id| (ObjectId(id), shape));
+    for (searching_ms, mebibytes, is_merged) in [(10, 10, false), (500, 10, true), (10, 2, true)] {
+        let mut schedule = schedule();
+        schedule.note_search_time(Duration::from_millis(searching_ms), at(2));
+        let jobs = schedule.plan(&Facts { segments, ..facts(2, &tail(&[mebibytes])) }).jobs;
+        assert_eq!(jobs.iter().any(|job| matches!(job, NewJob::Merge { .. })), is_merged);
+    }
+}
+
+#[test]
 fn after_a_failure_no_job_starts_until_the_pause_is_over() {
     let (mut schedule, tail) = (schedule(), tail(&[1]));
     (0..10).for_each(|_| schedule.note_failure(at(10), |pause| pause));
