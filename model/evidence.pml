@@ -34,7 +34,7 @@ byte my_revision, counted;                          /* The node. */
 byte refusing, backers;                             /* The peers. */
 bool has_waited, is_fenced, has_come, came_too_late;
 
-/* After the wait, a process whose clock runs has seen the eviction, or has no recent read of the roster. */
+/* After the wait, a process whose clock runs has seen the eviction, or is no longer fit: see outage.pml. */
 #define FIT(who) (!has_waited || (FROZEN & (who)))
 
 #ifdef BUG_ROLL_CALL_WITHIN_MACHINE
