@@ -27,6 +27,8 @@ const ACCELERATION: f64 = 1.3;
 const MAX_GROWTH: f64 = 1.0;
 /// The share takes it to no more than so many times what is served.
 const MAX_AHEAD: f64 = 2.5;
+/// The same soon after a queue. A new one takes a second to show, and grows by all the excess meanwhile.
+const MAX_AHEAD_AFTER_QUEUE: f64 = 1.2;
 /// The limit may be lifted this long after the last cut.
 const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
@@ -261,7 +263,8 @@ impl Rate {
     }
 
     fn grow(&mut self, now: Instant) {
-        let most = MAX_AHEAD * self.answered.at(now);
+        let ahead = if self.has_had_queue(now) { MAX_AHEAD_AFTER_QUEUE } else { MAX_AHEAD };
+        let most = ahead * self.answered.at(now);
         let grown = |rate: f64| STEP + most.clamp(rate, rate + rate * self.growth);
         self.limit = self.limit.map(grown);
         self.growth = MAX_GROWTH.min(ACCELERATION * self.growth);
