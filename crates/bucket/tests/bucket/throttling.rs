@@ -153,11 +153,10 @@ async fn a_queue_in_the_store_is_drained_and_kept_short() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug throttle_misses_its_bounds")]
 async fn a_queue_is_kept_as_short_under_a_low_limit() {
     let (median, worst) = delays_in_a_queue(180).await;
     let is_short = median < ms(600) && worst < ms(1_500);
-    assert!(is_short, "known bug throttle_misses_its_bounds: {median:?} to {worst:?}");
+    assert!(is_short, "{median:?} to {worst:?}");
 }
 
 #[tokio::test(start_paused = true)]
