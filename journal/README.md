@@ -45,6 +45,7 @@ The testers and reviewers that these pages mention were language models.
 - [Deadly requests: deleting the witnesses](deadly-requests.md)
 - [A full link to the bucket](full-links.md)
 - [A store that limits its rate, and cheap takeovers](throttling.md)
+- [Queries through an outage of the bucket](outages.md)
 - [Suspicions, and what came of them](suspicions.md)
 - [A search for deadly requests](deadly-requests.md)
 

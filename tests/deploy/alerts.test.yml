@@ -40,6 +40,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'freshet_ready{job="freshet",instance="a"}', values: 0x30}
+      - {series: 'freshet_bucket_outage{job="freshet",instance="a"}', values: 1x30}
       - {series: 'freshet_evictions_total{job="freshet",instance="a"}', values: 0+1x30}
       - {series: 'freshet_bucket_calls_failed_total{job="freshet",instance="a",kind="get"}', values: 0+300x30}
       - {series: 'freshet_requests_total{job="freshet",instance="a",operation="query",status="503"}', values: 0+10x30}
@@ -48,6 +49,7 @@ tests:
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="FreshetOftenUnready"}', value: 1}
+          - {labels: '{alertname="FreshetBucketUnreachable"}', value: 1}
           - {labels: '{alertname="FreshetEvictionsRepeating"}', value: 1}
           - {labels: '{alertname="FreshetBucketFailing"}', value: 1}
           - {labels: '{alertname="FreshetRequestsFailing"}', value: 1}

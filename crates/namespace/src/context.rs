@@ -161,14 +161,20 @@ impl Context {
         is_same.then_some(()).ok_or_else(|| unavailable("the bucket may be a copy"))
     }
 
-    /// Repeats `attempt` for as long as the bucket is unreachable, up to the settling limit.
+    /// Repeats `attempt` for as long as the bucket is unreachable, up to the settling limit. An outage through
+    /// which this node answers queries does not count, since to give the namespace up would stop those.
     pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T, Error> {
-        let give_up = self.host.now() + SETTLE_LIMIT;
+        let mut give_up = self.host.now() + SETTLE_LIMIT;
         loop {
             match attempt().await {
+                Err(Error::Unavailable(_))
+                    if self.cluster.is_in_outage() && self.cluster.is_ready() =>
+                {
+                    give_up = self.host.now() + SETTLE_LIMIT;
+                }
                 Err(Error::Unavailable(_)) if self.host.now() < give_up => {}
                 result => return result,
             }

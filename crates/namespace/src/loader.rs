@@ -308,6 +308,14 @@ impl<'a> Loader<'a> {
                 self.fetch_round(&mut reader, cache.fetch_cached(&blocks, &records)).await?
             }
             Task::Query => {
+                // It would hold a place that warm queries need, and leave reads that all go out at the outage's end.
+                let mut wanted =
+                    blocks.iter().copied().chain(records.iter().map(|it| (it.0, it.1.record)));
+                if self.context.cluster.is_in_outage()
+                    && wanted.any(|(id, it)| reader.tier(id, it.offset) == Tier::Bucket)
+                {
+                    return Err(Error::Unavailable("the bucket is unreachable".into()));
+                }
                 let patience =
                     if self.from_bucket == 0 { BUCKET_PATIENCE } else { LATER_BUCKET_PATIENCE };
                 let (cluster, fetch) =

@@ -37,6 +37,9 @@ struct Load {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Traffic {
     pub(crate) ready: bool,
+    /// The bucket has been silent for so long that the node refuses whatever needs it.
+    #[serde(default)]
+    pub(crate) bucket_outage: bool,
     pub(crate) requests_in_flight: usize,
     pub(crate) queued_searches: usize,
     /// Its rate of growth is the number of cores that are searching.

@@ -59,7 +59,7 @@ const PART_COLUMNS: &[Column] = &[
     ("CACHED", |line| text(&line["state"])),
 ];
 
-/// Prints the status. It is an error if some node is not ready, or is lost and not fenced.
+/// Prints the status. It is an error if some node is not ready, cannot reach the bucket, or is lost and not fenced.
 pub fn run(arguments: Arguments) -> Result<()> {
     arguments.connection.run(async |remote| {
         let status: Value = serde_json::from_slice(&accepted(remote.get("/admin/status").await?)?)?;
@@ -72,6 +72,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let nodes = lines(&status["nodes"]);
         let unready = nodes.iter().filter(|node| node["load"]["ready"] != true).count();
         ensure!(unready == 0, "{unready} of {} nodes are not ready", nodes.len());
+        let cut_off = nodes.iter().filter(|node| node["load"]["bucket_outage"] == true).count();
+        ensure!(cut_off == 0, "{cut_off} of {} nodes cannot reach the bucket", nodes.len());
         let unfenced = lines(&status["unfenced"]).len();
         ensure!(unfenced == 0, "{unfenced} lost nodes are not fenced");
         Ok(())
@@ -130,6 +132,7 @@ fn lines(list: &Value) -> Vec<&Value> {
 fn state(node: &Value) -> &'static str {
     match node["load"]["ready"].as_bool() {
         None => "silent",
+        Some(true) if node["load"]["bucket_outage"] == true => "no bucket",
         Some(true) => "ready",
         Some(false) => "not ready",
     }

@@ -15,6 +15,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is often unable to prove that it is fresh."
+      - alert: FreshetBucketUnreachable
+        expr: avg_over_time(freshet_bucket_outage[2m]) > 0.5
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the bucket, and refuses writes and uncached queries."
       - alert: FreshetRosterDistrusted
         expr: increase(freshet_roster_distrusted_total[5m]) > 0
         labels: {severity: critical}

@@ -99,6 +99,7 @@ fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> 
         role: Role::Node,
         weight: 1,
         is_router: false,
+        presumes_death_after: None,
         has_rejoined: false,
         first_token: None,
         features: Default::default(),

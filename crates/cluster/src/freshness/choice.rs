@@ -17,8 +17,6 @@ use crate::{Incarnation, Member, Roster, SponsorSettings, Sponsorship, View};
 /// With two, any two processes may vanish together and hold up no write.
 pub(super) const QUORUM: usize = 2;
 
-/// A node that has drawn no ticket for this long gives its sponsors up, so that its loss needs no fence.
-const IDLE_AFTER: Duration = Duration::from_mins(5);
 /// Sponsors that work are improved on only once nobody has joined for this long. In a split network,
 /// processes keep joining and being evicted, and each choice costs a swap of the roster. So a process
 /// that has been evicted again and again waits up to three times as long.
@@ -28,9 +26,8 @@ const COUNTED_AFTER: Duration = Duration::from_secs(1);
 
 /// What one process wants of sponsors.
 pub(super) struct Wishes {
-    count: usize,
+    pub(super) count: usize,
     vouches_when_alone: bool,
-    last_request: Instant,
     /// The newest member that we have seen, and when we first did.
     newest: Option<Incarnation>,
     last_join: Instant,
@@ -44,8 +41,8 @@ impl Wishes {
     pub(super) fn new(settings: &SponsorSettings, now: Instant) -> Self {
         Self {
             count: settings.count,
-            vouches_when_alone: settings.vouches_when_alone && !settings.presumes_death,
-            last_request: now,
+            vouches_when_alone: settings.vouches_when_alone
+                && settings.presumes_death_after.is_none(),
             newest: None,
             last_join: now,
             evictions: 0,
@@ -64,14 +61,6 @@ impl Wishes {
         if newest > self.newest {
             (self.newest, self.last_join) = (newest, now);
         }
-    }
-
-    pub(super) fn on_request(&mut self, now: Instant) {
-        self.last_request = now;
-    }
-
-    pub(super) fn count(&self, now: Instant) -> usize {
-        if now < self.last_request + IDLE_AFTER { self.count } else { 0 }
     }
 
     pub(super) fn is_settled(&self, now: Instant) -> bool {
@@ -113,7 +102,7 @@ impl Wishes {
             // One that has been evicted may well be again.
             None => self.evictions > 0,
         };
-        match self.count(now) {
+        match self.count {
             0 => Vec::new(),
             _ if can_wait && !self.is_settled(now) => {
                 record.map(|it| it.sponsors.clone()).unwrap_or_default()

@@ -13,10 +13,11 @@ use super::evidence::Missing;
 use crate::roster::Change;
 use crate::{Incarnation, Member, Roster, Sponsorship, Standing, View};
 
-/// Evidence counts only this long after the eviction was seen. By then any process whose clock runs has
-/// stopped saying yes, so wrong evidence does harm only if a node and a quorum were frozen with their clocks.
+/// Evidence counts only this long after the eviction was seen. By then a process whose clock runs has stopped
+/// saying yes, unless a majority lack the news too. It takes one `OVERDUE` for them to read of it, and another for
+/// their backing to run out. So wrong evidence harms only such a majority, or a node that was frozen with a quorum.
 pub(crate) const EVIDENCE_DELAY: Duration = Duration::from_secs(4);
-const _: () = assert!(EVIDENCE_DELAY.as_millis() > 2 * super::MAX_ROSTER_AGE.as_millis());
+const _: () = assert!(EVIDENCE_DELAY.as_millis() > 2 * super::OVERDUE.as_millis());
 /// Ample for its sponsors to be evicted too, and for evidence to count.
 const OVERDUE_AFTER: Duration = Duration::from_secs(15);
 /// Strikes go to the roster only this long after the eviction. A claimant collects its own, and a node that
@@ -56,8 +57,12 @@ impl Fencing {
         self.disowned.insert(node);
     }
 
+    pub(super) fn is_disowned(&self, node: Incarnation) -> bool {
+        self.disowned.contains(&node)
+    }
+
     pub(super) fn knows_of_eviction(&self, view: &View, node: Incarnation) -> bool {
-        self.disowned.contains(&node) || matches!(view.standing(node), Standing::Evicted)
+        self.is_disowned(node) || matches!(view.standing(node), Standing::Evicted)
     }
 
     /// `sponsor` has given its word that it knows of the eviction of `node`.

@@ -8,6 +8,7 @@
 //!   called after the ticket was drawn, say that they know of no eviction. Nobody claims an evicted node's
 //!   namespaces until it is [fenced](fencing), which means that no such quorum is left.
 //!   A process that is alone may be [its own sponsor](choice), and then calls nobody.
+//!   Any other needs no bucket for it, for as long as [its peers back it](canvass).
 //! - **A read of the roster** that shows the node, and was *sent* after the ticket was drawn. A reply may
 //!   have been delayed until after the eviction. It needs a *clearance* beside it, in case an older roster
 //!   was put back.
@@ -17,6 +18,7 @@
 //! [`Freshness`] holds the whole rule, and does no I/O. It is told of evidence, and says what is covered
 //! and what to ask next.
 
+pub(crate) mod canvass;
 mod choice;
 pub(crate) mod evidence;
 pub(crate) mod fencing;
@@ -34,6 +36,7 @@ use std::time::Duration;
 use freshet_format::Unknown;
 use freshet_host::Instant;
 
+use self::canvass::{Answer, Canvass, Members, Round};
 use self::choice::{QUORUM, Wishes};
 use self::fencing::Fencing;
 use self::roll_call::RollCalls;
@@ -43,9 +46,9 @@ use self::tally::Tally;
 use crate::roster::Change;
 use crate::{Incarnation, RosterVersion, SponsorSettings, Sponsorship, View};
 
-/// A process neither gives nor counts a yes unless a read of the roster this recent has shown it. So
-/// whatever keeps the roster from proving anything, such as an outage, soon stops roll calls too.
-const MAX_ROSTER_AGE: Duration = Duration::from_secs(1);
+/// A process neither gives nor counts a yes unless a read of the roster this recent has shown it, or a
+/// [`canvass`] this recent has found a majority.
+pub(crate) const OVERDUE: Duration = Duration::from_secs(1);
 /// The roster is read too for a request that has waited this long for sponsors.
 const ROSTER_AFTER: Duration = Duration::from_millis(25);
 /// A new member has its first sponsors by then, unless the roster is hard to change.
@@ -99,6 +102,7 @@ pub(crate) struct Freshness {
     wishes: Wishes,
     tally: Tally,
     roll_calls: RollCalls,
+    canvass: Canvass,
     /// When to read the roster.
     pub(crate) schedule: Schedule,
     pub(crate) fencing: Fencing,
@@ -115,11 +119,12 @@ impl Freshness {
             woke: Instant::default(),
             has_ended: false,
             sponsored_by: Instant::default(),
-            presumes_death: settings.presumes_death,
+            presumes_death: settings.presumes_death_after.is_some(),
             frozen_with_us: BTreeSet::new(),
             wishes: Wishes::new(settings, now),
             tally: Tally::default(),
             roll_calls: RollCalls::default(),
+            canvass: Canvass::default(),
             schedule: Schedule::new(now),
             fencing: Fencing::default(),
         }
@@ -130,8 +135,8 @@ impl Freshness {
         if self.me != view.me {
             // A new incarnation has owned nothing, so it has no successor, and needs no clearance yet.
             (self.me, self.shown, self.cleared) = (view.me, None, Some(sent));
-            self.tally = Tally::default();
-            if self.wishes.count(now) > 0 {
+            (self.tally, self.canvass) = Default::default();
+            if self.wishes.count > 0 {
                 self.sponsored_by = now + FIRST_SPONSORS_WITHIN;
             }
         }
@@ -144,6 +149,7 @@ impl Freshness {
             self.frozen_with_us = beside.map(|it| it.incarnation).collect();
         }
         self.schedule.on_members(view.roster.members.len());
+        self.canvass.on_roster(&view.roster);
         self.wishes.on_view(view, now);
         self.fencing.on_view(view, now);
     }
@@ -151,6 +157,7 @@ impl Freshness {
     /// A sound read of the roster, which was `sent` then, showed our present incarnation.
     pub(crate) fn on_shown(&mut self, sent: Instant) {
         self.shown = self.shown.max(Some(sent));
+        self.canvass.on_shown(sent);
     }
 
     /// When a read was `sent`, no successor had acknowledged anything under a roster that we lack.
@@ -196,13 +203,22 @@ impl Freshness {
         self.roll_calls.on_end(call, is_yes, &self.tally, now);
         self.tally.passed() > passed
     }
+
+    /// Takes in a member's answer, and says whether that has completed a majority.
+    pub(crate) fn on_canvass_answer(
+        &mut self,
+        round: &mut Round,
+        answer: Answer,
+        now: Instant,
+    ) -> bool {
+        self.me == Some(round.asker) && self.canvass.on_answer(round, answer, now)
+    }
 }
 
 /// What is covered.
 impl Freshness {
     /// Marks this moment, and has its proof asked for.
     pub(crate) fn draw(&mut self, now: Instant) -> Ticket {
-        self.wishes.on_request(now);
         let number = self.roll_calls.draw(now);
         let first_need = if self.vouch_for_self(number, now) {
             Need::Nothing
@@ -238,6 +254,11 @@ impl Freshness {
         has_quorum || self.is_listed(me, ticket.drawn)
     }
 
+    /// Whether other processes have shown that, so that it rests on nothing that the bucket has said.
+    pub(crate) fn has_passed_roll_call(&self, me: Incarnation, ticket: Ticket) -> bool {
+        self.me == Some(me) && ticket.number <= self.tally.passed() && !self.is_own_sponsor()
+    }
+
     /// Whether `me` was in the latest roster at some moment after `asked`.
     pub(crate) fn is_listed(&self, me: Incarnation, asked: Instant) -> bool {
         // Strictly after, so that a clock that stands still proves nothing.
@@ -252,11 +273,33 @@ impl Freshness {
 
     /// Our answer to a roll call by `node`. We need not know that we are its sponsor.
     pub(crate) fn says_yes(&self, view: &View, node: Incarnation, now: Instant) -> bool {
-        self.is_fit(now) && !self.fencing.knows_of_eviction(view, node)
+        self.is_fit(now)
+            && !self.fencing.knows_of_eviction(view, node)
+            && !self.canvass.has_heard_of_eviction(node)
+    }
+
+    /// Our answer to the canvass of `asker`, which has `seen` that roster. Our own may be overdue too.
+    pub(crate) fn answer_canvass(
+        &self,
+        view: &View,
+        asker: Incarnation,
+        seen: RosterVersion,
+    ) -> Option<Answer> {
+        if self.fencing.knows_of_eviction(view, asker) {
+            return Some(Answer::KnowsOfEviction);
+        }
+        let newer = (view.roster.version > seen).then(|| Members::of(&view.roster));
+        // A roster that we distrust may hide an eviction.
+        self.shown.map(|_| Answer::Backs(newer))
     }
 
     /// Whether a query would be answered without unusual delay.
     pub(crate) fn is_ready(&self, now: Instant) -> bool {
+        self.reads_roster(now) || self.can_call(now)
+    }
+
+    /// Whether reads of the roster are answered, and show us.
+    pub(crate) fn reads_roster(&self, now: Instant) -> bool {
         self.shown.is_some() && self.schedule.is_answered(now)
     }
 
@@ -297,12 +340,23 @@ impl Freshness {
     }
 
     fn can_call(&self, now: Instant) -> bool {
-        self.has_quorum_of_sponsors() && self.is_fit(now)
+        let may_vouch_alone = || {
+            self.roster_age(now).is_some_and(|age| age < OVERDUE)
+                && self.me.is_some_and(|me| !self.fencing.is_disowned(me))
+        };
+        self.has_quorum_of_sponsors()
+            && self.is_fit(now)
+            && (!self.is_own_sponsor() || may_vouch_alone())
     }
 
     fn is_fit(&self, now: Instant) -> bool {
-        let is_recent = |sent| sent >= self.woke && now - sent < MAX_ROSTER_AGE;
-        !self.has_ended && self.shown.is_some_and(is_recent)
+        let is_good = |age| age < OVERDUE || self.canvass.is_backed(age, now);
+        !self.has_ended && self.roster_age(now).is_some_and(is_good)
+    }
+
+    /// `None` unless a read has shown us since our last pause.
+    fn roster_age(&self, now: Instant) -> Option<Duration> {
+        self.shown.filter(|sent| *sent >= self.woke).map(|sent| now - sent)
     }
 }
 
@@ -312,6 +366,11 @@ impl Freshness {
     pub(crate) fn next_call(&mut self, now: Instant) -> Option<SponsorCall> {
         let me = self.me.filter(|_| self.can_call(now) && !self.is_own_sponsor())?;
         self.roll_calls.next(me, &self.tally, now)
+    }
+
+    /// A round of the canvass to send now. Its answers go to [`Self::on_canvass_answer`].
+    pub(crate) fn next_canvass(&mut self, now: Instant) -> Option<Round> {
+        self.canvass.begin(self.me?, self.roster_age(now)?, now)
     }
 
     /// When the next roll call may begin, if it is being held back. Until then, no request need prompt it.
@@ -329,9 +388,9 @@ impl Freshness {
         self.tally.awaited_floor()
     }
 
-    /// Changes whenever the time or a request changes what [`Self::propose`] would give.
+    /// Changes whenever the time changes what [`Self::propose`] would give.
     pub(crate) fn reasons_to_propose(&self, now: Instant) -> impl PartialEq + use<> {
-        (self.wishes.count(now), self.wishes.is_settled(now), self.fencing.due_strikes(now).count())
+        (self.wishes.is_settled(now), self.fencing.due_strikes(now).count())
     }
 
     /// What the roster should say of sponsors. From here on, these changes count as sent.

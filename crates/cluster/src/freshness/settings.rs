@@ -1,6 +1,7 @@
 //! What an operator chooses about sponsors.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::Evidence;
 
@@ -13,8 +14,8 @@ pub struct SponsorSettings {
     pub machine: Option<String>,
     /// See [`Member::place`](crate::Member::place).
     pub place: Option<String>,
-    /// Whether time alone is taken to show that a process has ended.
-    pub presumes_death: bool,
+    /// See [`Member::presumes_death_after`](crate::Member::presumes_death_after).
+    pub presumes_death_after: Option<Duration>,
     /// Whether a node names itself as its only sponsor while no other process is a member. Its loss then
     /// needs evidence. It is ignored if death is presumed, since one stopped clock would be enough to mislead.
     pub vouches_when_alone: bool,

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::messages::{Reply, Request};
 use super::state::Shared;
 use crate::peers::clocks::MAX_READING_AGE;
-use crate::{CallError, Incarnation, LastPause, Member, Service, Standing, Way, Wire};
+use crate::{CallError, Incarnation, LastPause, Member, Service, Standing, View, Way, Wire};
 
 /// How long a call waits for a roster that is new enough to show its callee.
 const UNSEEN_LIMIT: Duration = Duration::from_secs(1);
@@ -144,7 +144,12 @@ pub(super) async fn ask(
     request: &Request,
     limit: Duration,
 ) -> Option<Reply> {
-    let call = send(shared, to, Service::Cluster, envelope::encode(request));
+    let view = shared.view.load_full();
+    // A sponsor that was evicted for lack of the bucket can still give its word.
+    let former =
+        || view.roster.former_member(to).filter(|_| matches!(request, Request::Disown(..)));
+    let callee = view.member(to).or_else(former)?;
+    let call = send(shared, &view, callee, Service::Cluster, envelope::encode(request));
     decode(&shared.host.timeout(limit, call).await.ok()?.ok()?).ok()
 }
 
@@ -227,9 +232,12 @@ async fn send_until_evicted(
         shared.view_where(|view| view.member(to).is_none()).await;
         shared.host.sleep(MAX_WAIT_AFTER_EVICTION).await;
     };
+    let view = shared.view.load_full();
+    let absent = || CallError::NotDelivered("it is not in the roster".into());
+    let member = view.member(to).ok_or_else(absent)?;
     tokio::select! {
         biased;
-        reply = send(shared, to, service, body) => reply,
+        reply = send(shared, &view, member, service, body) => reply,
         () = evicted => Err(CallError::NoReply("it was evicted".into())),
     }
 }
@@ -237,13 +245,12 @@ async fn send_until_evicted(
 /// One call to a member, whose failure makes us watch it.
 async fn send(
     shared: &Shared,
-    to: Incarnation,
+    view: &View,
+    member: &Member,
     service: Service,
     body: Bytes,
 ) -> Result<Bytes, CallError> {
-    let view = shared.view.load_full();
-    let absent = || CallError::NotDelivered("it is not in the roster".into());
-    let member = view.member(to).ok_or_else(absent)?;
+    let to = member.incarnation;
     let (is_confirmed, now) = {
         let (state, now) = shared.lock();
         (state.confirmed.contains(&to), now)

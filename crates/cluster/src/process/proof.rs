@@ -10,6 +10,8 @@ use crate::{Incarnation, NoProof, Standing, Ticket};
 
 /// How often a request that waits for the bucket looks whether that has an outage.
 pub(super) const OUTAGE_CHECK: Duration = Duration::from_millis(500);
+/// In an outage nothing else can prove a request, so it waits this long for sponsors that are late.
+const LATE_ROLL_CALL_LIMIT: Duration = Duration::from_secs(1);
 
 /// See [`crate::Cluster::draw_ticket`].
 pub(super) fn draw(shared: &Shared) -> Ticket {
@@ -66,7 +68,20 @@ pub(super) async fn redeem(
         count_wait();
     }
     let is_covered = |freshness: &Freshness| freshness.covers(me, ticket);
-    Box::pin(read_until(shared, ticket.drawn, me, deadline, is_covered)).await
+    let (limit, has_called) = (shared.host.now() + LATE_ROLL_CALL_LIMIT, !ticket.needs_bucket());
+    let may_come = || !shared.is_in_outage() || has_called && shared.host.now() < limit;
+    Box::pin(read_until(shared, ticket.drawn, me, (deadline, may_come), is_covered)).await
+}
+
+/// See [`crate::Cluster::roll_call_passed`].
+pub(super) async fn roll_call_passed(shared: &Shared, ticket: Ticket, me: Incarnation) {
+    loop {
+        let called = shared.roll_called.notified();
+        if shared.lock().0.freshness.has_passed_roll_call(me, ticket) {
+            return;
+        }
+        called.await;
+    }
 }
 
 /// Waits for a read of the roster that shows `me`, and is sent after the call.
@@ -78,14 +93,14 @@ pub(super) async fn by_roster(
     let asked = shared.host.now();
     let is_listed = |freshness: &Freshness| freshness.is_listed(me, asked);
     count_wait();
-    read_until(shared, asked, me, deadline, is_listed).await
+    read_until(shared, asked, me, (deadline, || !shared.is_in_outage()), is_listed).await
 }
 
 async fn read_until(
     shared: &Shared,
     asked: Instant,
     me: Incarnation,
-    deadline: Instant,
+    (deadline, may_come): (Instant, impl Fn() -> bool),
     is_covered: impl Fn(&Freshness) -> bool,
 ) -> Result<(), NoProof> {
     let is_covered = || is_covered(&shared.lock().0.freshness);
@@ -103,7 +118,7 @@ async fn read_until(
         }
     };
     let (host, mut proof) = (&shared.host, std::pin::pin!(proof));
-    while !shared.is_in_outage() {
+    while may_come() {
         match host.until(deadline.min(host.now() + OUTAGE_CHECK), &mut proof).await {
             Ok(result) => return result,
             Err(_) if host.now() >= deadline => break,

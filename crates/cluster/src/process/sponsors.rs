@@ -20,7 +20,7 @@ const CALL_LIMIT: Duration = Duration::from_secs(1);
 /// How often a late sponsor is looked for, if no new request prompts that. Waiting requests have no
 /// timers of their own, and look at the time as often.
 const TICK: Duration = Duration::from_millis(10);
-/// Between looks for evidence, and at whether this node has become idle or busy.
+/// Between looks for evidence, and at whether better sponsors are due.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a process that is stopping waits to be replaced as a sponsor.
 const REPLACEMENT_LIMIT: Duration = Duration::from_secs(3);
@@ -112,7 +112,7 @@ pub(super) async fn await_replacement(shared: &Shared) {
     }
 }
 
-/// Has new sponsors counted, idle ones given up, and `evidence` recorded.
+/// Has new sponsors counted, better ones chosen, and `evidence` recorded.
 pub(super) async fn keep_up(shared: Arc<Shared>, evidence: Option<Arc<dyn Evidence>>) {
     let reasons_to_propose = || {
         let (state, now) = shared.lock();
@@ -134,6 +134,7 @@ pub(super) async fn keep_up(shared: Arc<Shared>, evidence: Option<Arc<dyn Eviden
         }
         let counted = shared.lock().0.freshness.sponsors();
         metrics::gauge!("freshet_sponsors").set(counted as f64);
+        metrics::gauge!("freshet_bucket_outage").set(u8::from(shared.is_in_outage()));
         let unfenced = shared.view.load().roster.unfenced().count();
         metrics::gauge!("freshet_unfenced_nodes").set(unfenced as f64);
         let _ = shared.host.timeout(UPKEEP_INTERVAL, views.changed()).await;

@@ -90,6 +90,10 @@ pub struct Member {
     /// Whatever another process's [`Evidence`](crate::Evidence) needs to tell that this one has ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub place: Option<String>,
+    /// How long after an eviction it takes a process for dead, if time alone is enough for that. No member
+    /// vouches with a roster that is half as old.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub presumes_death_after: Option<Duration>,
     /// The names of the features that it has. Those that are on are left out: every member has them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub features: BTreeSet<String>,
@@ -385,6 +389,7 @@ pub(crate) mod tests {
             zone: None,
             machine: None,
             place: None,
+            presumes_death_after: None,
             features: BTreeSet::new(),
             memory_bytes: None,
             lease: None,

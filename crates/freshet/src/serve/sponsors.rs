@@ -25,7 +25,7 @@ pub(super) struct SponsorArguments {
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     exclusive_name: bool,
     /// Take a lost process for dead this long after its eviction, and at least 4s. Safe unless a node
-    /// and two of its sponsors are frozen with their clocks.
+    /// and two of its sponsors are frozen with their clocks. Queries outlast an outage of the bucket for half as long.
     // With it a cluster recovers from any loss with no operator. It is off because it trusts clocks.
     // Turn it on where lost machines never return, as in an autoscaling group. See journal/evidence.md.
     #[arg(long, env = "FRESHET_PRESUME_DEAD_AFTER", value_name = "DURATION")]
@@ -61,7 +61,7 @@ impl SponsorArguments {
             count: self.sponsors.into(),
             machine: evidence.machine(),
             place: evidence.place(),
-            presumes_death: self.presume_dead_after.is_some(),
+            presumes_death_after: self.presume_dead_after,
             vouches_when_alone: self.exclusive_name,
             evidence: Some(evidence),
         }

@@ -223,7 +223,7 @@ fn report(registry: &Registry, namespaces: &[Surveyed], followed_cores: f64) {
 fn node_state(registry: &Registry, view: &View) -> Node {
     if registry.is_stopping() {
         Node::Stopping
-    } else if !registry.context.cluster.is_ready() {
+    } else if !registry.context.cluster.reads_roster() {
         Node::Unproved
     } else if view.me.and_then(|me| view.member(me)).is_none_or(|me| me.weight == 0) {
         Node::Closed

@@ -54,7 +54,8 @@ function showStatus({ nodes, indexers, namespaces, unfenced = [] }) {
   const ready = loads.filter((load) => load.ready).length;
   showConsole(true);
   const lost = unfenced.length ? `, ${unfenced.length} not fenced` : "";
-  showHealth(ready === nodes.length && !lost, `${ready} of ${nodes.length} nodes ready${lost}`);
+  const outage = loads.some((load) => load.bucket_outage) ? ", the bucket is unreachable" : "";
+  showHealth(ready === nodes.length && !lost && !outage, `${ready} of ${nodes.length} nodes ready${lost}${outage}`);
   byId("unfenced").replaceChildren(...unfenced.map(adviseFencing));
   byId("indexers").className = indexers.length ? "" : "bad";
   byId("indexers").textContent = indexers.length

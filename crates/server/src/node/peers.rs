@@ -119,6 +119,7 @@ impl Node {
     fn report(&self, now: Instant) -> Report {
         let traffic = Traffic {
             ready: self.is_ready(),
+            bucket_outage: self.cluster().is_in_outage(),
             requests_in_flight: self.0.in_flight.load(Relaxed),
             queued_searches: self.owner().admission.queued(),
             search_seconds_total: self.owner().admission.busy().as_secs_f64(),

@@ -311,7 +311,8 @@ impl Router {
         target: Target,
         view: &View,
     ) -> Outcome {
-        if self.is_waiting_in_vain(target.node).await {
+        // A read is given up if its node turns out to be silent, which would leave a change in doubt.
+        if request.operation.changes_state() && self.is_waiting_in_vain(target.node).await {
             return Outcome::Unavailable("the bucket is unreachable".into());
         }
         if !progress.silent.lock().is_empty() {
@@ -413,7 +414,8 @@ impl Router {
                 Way { change_held_since, ..way }
             )),
         });
-        let outcome = match host.until(limit.min(now + USUAL_WAIT), &mut sending).await {
+        let usual_wait = if cluster.is_in_outage() { OUTAGE_CHECK } else { USUAL_WAIT };
+        let outcome = match host.until(limit.min(now + usual_wait), &mut sending).await {
             Ok(outcome) => outcome,
             Err(_) => tokio::select! {
                 biased;

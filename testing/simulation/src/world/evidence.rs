@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use freshet_cluster::{Evidence, Member, Missing, SponsorSettings, record_ends};
+use freshet_cluster::{Evidence, Incarnation, Member, Missing, SponsorSettings, record_ends};
 use parking_lot::Mutex;
 
 use super::{Computer, Temper, World};
@@ -61,9 +62,14 @@ impl Evidence for Fates {
     }
 }
 
-/// `--presume-dead-after` at its shortest. It also stands for any evidence that is wrong.
+/// `--presume-dead-after` at its shortest.
 #[derive(Debug)]
 pub(crate) struct PresumedDead;
+
+impl PresumedDead {
+    /// No evidence counts sooner.
+    pub(crate) const AFTER: Duration = Duration::from_secs(4);
+}
 
 impl Evidence for PresumedDead {
     fn has_ended(&self, _: &Missing) -> bool {
@@ -80,7 +86,7 @@ impl World {
             count,
             machine: None,
             place,
-            presumes_death: false,
+            presumes_death_after: None,
             vouches_when_alone: false,
             evidence: Some(self.fates.clone()),
         }
@@ -107,13 +113,15 @@ impl World {
         let former = self.storage.roster().into_iter().flat_map(|it| it.former_members);
         let vanished = former.filter(|it| self.fates.of(it) == Some(Fate::Vanished));
         let vanished = Vec::from_iter(vanished.map(|it| it.incarnation));
-        if vanished.is_empty() {
-            return;
-        }
-        let host = Computer::new(self, "operator", Temper::default()).host();
-        let bucket = self.bucket(OPERATORS_ADDRESS, &host);
-        if record_ends(&host, &bucket, &vanished).await.is_ok() {
+        if !vanished.is_empty() && self.fence(&vanished).await {
             metrics::counter!("fences by an operator").increment(1);
         }
+    }
+
+    /// One run of `freshet fence`, whether or not these evicted `processes` have ended. Says whether it succeeded.
+    pub async fn fence(self: &Arc<Self>, processes: &[Incarnation]) -> bool {
+        let host = Computer::new(self, "operator", Temper::default()).host();
+        let bucket = self.bucket(OPERATORS_ADDRESS, &host);
+        record_ends(&host, &bucket, processes).await.is_ok()
     }
 }

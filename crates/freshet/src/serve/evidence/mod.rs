@@ -98,7 +98,10 @@ fn are_same(one: &Option<String>, other: &Option<String>) -> Option<bool> {
 impl Evidence for LocalEvidence {
     fn has_ended(&self, missing: &Missing) -> bool {
         let place = missing.member.place.as_deref().and_then(|it| serde_json::from_str(it).ok());
-        self.presume_dead_after.is_some_and(|limit| missing.evicted_for >= limit)
+        // It may have been cut off before we joined, and so may go by its own time.
+        let is_past = |limit| missing.evicted_for >= limit;
+        self.presume_dead_after.is_some_and(is_past)
+            && missing.member.presumes_death_after.is_none_or(is_past)
             || self.shows_end(&place.unwrap_or_default(), missing.is_earlier_namesake)
     }
 }

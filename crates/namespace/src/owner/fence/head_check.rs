@@ -3,7 +3,8 @@
 //! A node that was evicted finds itself in the roster again if an older one is put back. The roster's
 //! floor shows that, unless it is lost or goes back too. But a successor claims the head before it
 //! acknowledges anything. So after each of the process's [blind spots](freshet_cluster::Cluster::blind_spots),
-//! an owner answers only once it has read its own claim there. All who wait share that read.
+//! an owner takes the roster for a proof only once it has read its own claim there. All who wait share that read.
+//! A roll call needs none, so the end of an outage sends no owner to its heads.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

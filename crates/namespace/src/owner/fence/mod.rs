@@ -89,8 +89,10 @@ impl Fence {
         // An older head could otherwise be put back unnoticed, after a client has seen the newer.
         self.floor.await_aspect(aspect, deadline).await?;
         context.cluster.redeem(ticket, self.incarnation, deadline).await.map_err(unavailable)?;
-        if self.head_check.is_due(context) {
-            Box::pin(self.check_head(deadline)).await?;
+        if !context.cluster.has_passed_roll_call(ticket, self.incarnation)
+            && self.head_check.is_due(context)
+        {
+            Box::pin(self.check_head_or_roll_call(ticket, deadline)).await?;
         }
         if let Some(overlap) = self.overlap.get()
             && !Box::pin(overlap.allows(context, ticket)).await
@@ -131,6 +133,19 @@ impl Fence {
 
     fn context(&self) -> &Context {
         self.replica.context()
+    }
+
+    /// The roster has given a proof, but may have been put back. A roll call that is late is as good as the head.
+    async fn check_head_or_roll_call(
+        &self,
+        ticket: Ticket,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        tokio::select! {
+            biased;
+            () = self.context().cluster.roll_call_passed(ticket, self.incarnation) => Ok(()),
+            checked = self.check_head(deadline) => checked,
+        }
     }
 
     async fn check_head(&self, deadline: Instant) -> Result<(), Error> {

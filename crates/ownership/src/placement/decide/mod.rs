@@ -95,7 +95,7 @@ pub(crate) enum Node {
     /// It takes no namespaces, because it is unhealthy or only routes.
     Closed,
     Stopping,
-    /// It has no fresh proof. The bucket is likely out of reach, and leaving would strand queries.
+    /// It cannot read the roster. The bucket is likely out of reach, and leaving would strand queries.
     Unproved,
 }
 

@@ -90,6 +90,7 @@ impl Fixture {
             role: Role::Node,
             weight: 1,
             is_router: false,
+            presumes_death_after: None,
             has_rejoined: false,
             first_token: None,
             zone: None,

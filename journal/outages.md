@@ -1,0 +1,1 @@
+# Queries through an outage of the bucket
