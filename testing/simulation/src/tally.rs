@@ -27,6 +27,8 @@ const MARKS: &[&str] = &[
     "seals lost both",
     "seals lost one",
     "fences by an operator",
+    "live owners fenced by mistake",
+    "outages outlasted",
     "owners marooned at a change of sponsors",
     "owners frozen with sponsors",
     "freshet_sponsor_calls_total",

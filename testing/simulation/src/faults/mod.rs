@@ -36,7 +36,7 @@ pub(crate) enum Fault {
     /// SIGTERM, and a restart.
     Stop,
     Join,
-    /// Unless death is presumed, the clock stands still too.
+    /// In some plans the clock stands still too.
     Pause,
     /// Between one process and one other or all others, one way or both.
     Partition,
@@ -78,6 +78,8 @@ pub(crate) enum Fault {
     FreezeAtRead,
     /// An owner and some of its sponsors are cut off and frozen together.
     Maroon,
+    /// They lose the bucket and run on, while the others replace the owner, often on wrong evidence.
+    Secede,
     /// They end and leave no evidence, so an operator must fence them.
     Vanish,
     /// An owner is left alone, and may be frozen or vanish as the others come back.
@@ -194,6 +196,7 @@ impl Strike {
             Fault::SplitSlot => self.at_owner().split_slot().await,
             Fault::OutdateReleasedHead => self.at_owner().outdate_released_head().await,
             Fault::Maroon => self.at_owner().maroon().await,
+            Fault::Secede => self.at_owner().secede().await,
             Fault::Vanish => self.at_owner().vanish().await,
             Fault::Solitude => self.at_owner().leave_alone().await,
             Fault::StallHandover => self.stall_handover().await,
@@ -274,6 +277,7 @@ impl Strike {
             | Fault::SplitSlot
             | Fault::OutdateReleasedHead
             | Fault::Maroon
+            | Fault::Secede
             | Fault::Vanish
             | Fault::Solitude
             | Fault::StallHandover
@@ -318,10 +322,10 @@ impl Strike {
         self.linger().await;
     }
 
-    /// Stops its clock too, unless it may rely on that.
+    /// Stops its clock too, if the plan allows that.
     fn suspend(&self, victim: usize) -> Option<Pause> {
         let computer = self.fleet.computer(victim)?;
-        Some(if self.fleet.plan.presumes_death { computer.pause() } else { computer.freeze() })
+        Some(if self.fleet.plan.stops_clocks { computer.freeze() } else { computer.pause() })
     }
 
     async fn cut(&self, one: Place, other: Place) {

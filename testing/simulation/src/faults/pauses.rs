@@ -25,7 +25,7 @@ impl Strike {
         };
         let trap = timeout(MAX_WAIT_FOR_READ, self.world().trap(Phase::After, is_just_sent));
         let Ok(Some(read)) = trap.await else { return };
-        let computer = self.fleet.computer(victim).filter(|_| !self.fleet.plan.presumes_death);
+        let computer = self.fleet.computer(victim).filter(|_| self.fleet.plan.stops_clocks);
         let Some(frozen) = computer.map(|computer| computer.freeze()) else { return };
         metrics::counter!("clocks frozen at a roster read").increment(1);
         drop(read);
@@ -50,7 +50,7 @@ impl Strike {
             return;
         };
         // Otherwise another fault may stop the clock, and with it any knowledge of the pause.
-        if !fleet.plan.presumes_death {
+        if fleet.plan.stops_clocks {
             return;
         }
         let (namespace, (paused, pause)) = (self.namespace.clone(), oneshot::channel());

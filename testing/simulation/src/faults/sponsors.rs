@@ -3,8 +3,10 @@
 //! A node that is struck alone is fenced at once by its sponsors' word, so no other fault shows
 //! whether a successor waits for the fence.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_cluster::{Standing, View};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -82,6 +84,42 @@ impl Strike {
         };
         join_all((0..4).map(ask)).await;
         sleep(dice.span(FIT_FOR)).await;
+    }
+
+    /// The owner and some of its sponsors lose the bucket, with clocks that run. Clients keep asking them.
+    pub(super) async fn secede(&self) {
+        let (world, group) = (self.world(), self.with_some_sponsors());
+        let (cuts, end) = (self.cut_off(&group), world.now() + world.dice.millis(3_000..=14_000));
+        self.evict_victim();
+        let ask = async {
+            while world.now() < end {
+                sleep(world.dice.millis(0..=800)).await;
+                self.workload.ask_soon(self.victim, &self.namespace);
+            }
+        };
+        self.probed(async {
+            let _ = tokio::join!(biased; ask, timeout(end - world.now(), self.fence_wrongly()));
+            drop(cuts);
+        })
+        .await;
+    }
+
+    /// An operator takes the victim for dead. That must do no harm once half of its roster know of its eviction.
+    async fn fence_wrongly(&self) {
+        let (fleet, world) = (&self.fleet, self.world());
+        let view =
+            fleet.cluster(self.victim).filter(|_| !fleet.plan.stops_clocks).map(|it| it.view());
+        let Some((me, view)) = view.and_then(|it| Some((it.me?, it))) else { return };
+        let knows = |it: &Arc<View>| {
+            it.me.is_some_and(|it| view.member(it).is_some())
+                && it.standing(me) == Standing::Evicted
+        };
+        let views = || fleet.addresses().filter_map(|it| Some(fleet.cluster(it)?.view()));
+        let do_half_know = || 2 * views().filter(knows).count() >= view.roster.members.len();
+        if world.wait_for(MAX_WAIT_FOR_SWAP, do_half_know).await.is_some() {
+            let is_saved = world.fence(&[me]).await;
+            metrics::counter!("live owners fenced by mistake").increment(is_saved.into());
+        }
     }
 
     /// They end and leave no evidence, as when machines lose power and others take their places.

@@ -38,8 +38,10 @@ pub struct Plan {
     pub sponsors: usize,
     /// Whether a node that is alone is its own sponsor.
     pub vouches_when_alone: bool,
-    /// Whether evicted processes are soon taken for dead. No clock may then stand still.
+    /// Whether evicted processes are soon taken for dead.
     pub presumes_death: bool,
+    /// Whether faults may stop clocks. Then no evidence may be wrong, and no process need notice a pause.
+    pub(crate) stops_clocks: bool,
     /// Those that every process has.
     pub features: &'static [Feature],
     /// Every node's settings.
@@ -105,6 +107,7 @@ impl Default for Plan {
             sponsors: default_sponsors(),
             vouches_when_alone: false,
             presumes_death: false,
+            stops_clocks: false,
             features: freshet_storage::features::ALL,
             settings: Settings::default(),
             cache_bytes: 64 << 20,
@@ -198,12 +201,14 @@ impl Plan {
         let mut faults = vec![dice.pick(&Fault::ALL)];
         faults.extend(Fault::ALL.iter().filter(|_| dice.chance(0.3)));
         let writers = dice.pick(&[1, 2, 4, 5]);
+        let presumes_death = sponsors > 0 && dice.chance(0.15);
         Self {
             nodes: dice.pick(&[1, 2, 3, 3, 3, 4, 5]),
             indexers: dice.pick(&[1, 1, 2]),
             sponsors,
             vouches_when_alone: dice.chance(0.5),
-            presumes_death: sponsors > 0 && dice.chance(0.15),
+            presumes_death,
+            stops_clocks: !presumes_death && dice.chance(0.5),
             settings,
             cache_bytes,
             has_disks: has_disk,

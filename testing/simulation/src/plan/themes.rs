@@ -13,13 +13,14 @@ use crate::world::{Dice, Step, Weather, ms};
 type Theme = fn(Plan, &Dice) -> Plan;
 
 /// Runs with no theme count twice, since only they mix many kinds of fault.
-const THEMES: [(&str, Theme); 15] = [
+const THEMES: [(&str, Theme); 16] = [
     ("none", |plan, _| plan),
     ("none", |plan, _| plan),
     ("moves", moves),
     ("idling", idling),
     ("takeovers", takeovers),
     ("sponsors", sponsors),
+    ("secession", secession),
     ("solitude", solitude),
     ("slots", slots),
     ("lifecycles", lifecycles),
@@ -43,7 +44,7 @@ pub(super) fn apply_any(plan: Plan, dice: &Dice) -> Plan {
         plan.targets.push(dice.pick(&[Step::Question, Step::Feed]));
     }
     if plan.has_sponsors() && dice.chance(0.3) {
-        plan.faults.push(dice.pick(&[Fault::Maroon, Fault::Maroon, Fault::Vanish]));
+        plan.faults.push(dice.pick(&[Fault::Maroon, Fault::Maroon, Fault::Secede, Fault::Vanish]));
     }
     plan.faults.extend(dice.chance(0.2).then_some(Fault::SpoilKeys));
     plan
@@ -152,6 +153,17 @@ fn sponsors(plan: Plan, dice: &Dice) -> Plan {
         move_gap: dice.chance(0.2).then_some(ms(2_000)),
         ..plan
     }
+}
+
+/// Some processes or all lose the bucket, and go on by their peers' word.
+fn secession(plan: Plan, dice: &Dice) -> Plan {
+    let mut plan = aimed_at(&[Step::RosterRead, Step::RosterSwap, Step::Claim], plan, dice);
+    plan.faults.extend([Fault::Secede; 6]);
+    let others = [Fault::BucketOutage, Fault::CutFromBucket, Fault::Crash, Fault::Pause];
+    plan.faults.extend(some_of(&others, dice));
+    // It takes six processes for an owner and a quorum of its sponsors to be no majority.
+    let (nodes, max_faults_at_once) = (dice.pick(&[3, 4, 5]), dice.pick(&[1, 2, 3]));
+    Plan { sponsors: 3, nodes, indexers: 2, max_faults_at_once, ..plan }
 }
 
 /// Owners that are left alone and vouch for themselves, and are then joined or replaced.

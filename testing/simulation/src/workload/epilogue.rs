@@ -2,6 +2,7 @@
 //!
 //! Most runs ask nothing, because chores must get done with no request to prompt them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -18,9 +19,12 @@ const MAX_RECOVERY: Duration = ms(60_000);
 const MAX_LATE_DUPLICATES: usize = 10;
 
 impl Workload {
-    pub(crate) async fn run_epilogue(&self) {
+    pub(crate) async fn run_epilogue(self: &Arc<Self>) {
         if self.dice().chance(0.2) {
             self.read_through_every_node().await;
+        }
+        if self.dice().chance(0.3) {
+            self.outlast_outage().await;
         }
         if self.dice().chance(0.04) {
             self.resend_late_in_the_window().await;

@@ -5,6 +5,7 @@ mod backups;
 mod epilogue;
 mod followers;
 mod operator;
+mod outage;
 mod probes;
 mod read_only;
 mod recovery;
