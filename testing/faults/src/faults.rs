@@ -20,6 +20,8 @@ use crate::session::Session;
 
 /// One round in this many strikes every node and indexer at once.
 const EVERYONE_EVERY: usize = 8;
+/// In this one of those rounds, about half of them lose the bucket together, and one other suffers what it may.
+const SECESSION_ROUND: usize = 3;
 /// The mean distance between the bytes that are changed in a damaged cache.
 const DAMAGE_STRIDE: usize = 8192;
 
@@ -130,11 +132,17 @@ impl<'a> Injector<'a> {
             self.note_exits()?;
             let mut members = [self.cluster.nodes(), self.cluster.indexers()].concat();
             members.shuffle(&mut rand::rng());
-            let groups: Vec<&[Arc<Process>]> = match round % EVERYONE_EVERY {
-                0 => vec![&members],
-                _ => members.chunks(1).take(random_range(1..=3)).collect(),
+            let (groups, first): (Vec<&[Arc<Process>]>, _) = match round % EVERYONE_EVERY {
+                0 => (vec![&members], None),
+                SECESSION_ROUND => {
+                    let (cut_off, others) =
+                        members.split_at(members.len() / 2 + random_range(0..=1));
+                    let groups = [cut_off].into_iter().chain(others.chunks(1).take(1));
+                    (groups.collect(), Some(ProcessFault::Cut))
+                }
+                _ => (members.chunks(1).take(random_range(1..=3)).collect(), None),
             };
-            let strikes = groups.into_iter().zip(&mut process_faults);
+            let strikes = groups.into_iter().zip(first.into_iter().chain(&mut process_faults));
             let strikes = try_join_all(strikes.map(|(group, fault)| self.strike(group, fault)));
             let upsets = (&mut bucket_faults).take(random_bool(0.6).into());
             tokio::try_join!(strikes, try_join_all(upsets.map(|fault| self.upset(fault))))?;
@@ -164,8 +172,8 @@ impl<'a> Injector<'a> {
         // If all were frozen, none could be evicted, and nothing would show them the pause.
         let may_freeze = matches!(fault, ProcessFault::Pause) && group.len() == 1;
         let fault = if may_freeze && self.clocks.is_some() { ProcessFault::Freeze } else { fault };
-        let target = if let [process] = group { process.name() } else { "everyone" };
-        let length = self.begin(format!("{fault:?}"), target).await;
+        let target = Vec::from_iter(group.iter().map(|process| process.name())).join(" ");
+        let length = self.begin(format!("{fault:?}"), &target).await;
         let strikes = group.iter().map(|process| self.strike_one(process, fault, length));
         try_join_all(strikes).await.map(drop)
     }

@@ -61,6 +61,7 @@ fn check_safety(record: &Record) -> Report {
     let mut report = Report::default();
     service::check_replies(record, &mut report);
     service::check_backpressure(record, &mut report);
+    service::count_searches_in_outages(record, &mut report);
     let mut namespaces: BTreeMap<&str, Vec<&Exchange>> = BTreeMap::new();
     for exchange in &record.exchanges {
         namespaces.entry(&exchange.namespace).or_default().push(exchange);

@@ -71,6 +71,27 @@ pub fn check_backpressure(record: &Record, report: &mut Report) {
     }
 }
 
+/// Counts what became of the searches that were sent while no process could have read the roster for a second.
+/// Other faults overlap, and caches are small, so some must fail.
+pub fn count_searches_in_outages(record: &Record, report: &mut Report) {
+    let is_outage = |kind: &str| ["BucketCutOff", "BucketKilled", "BucketPaused"].contains(&kind);
+    for (began, event) in &record.events {
+        if let Event::Fault { kind, lasts_ms, .. } = event
+            && is_outage(kind)
+        {
+            let time = began + 2 * SECOND..began + *lasts_ms as Micros * 1000;
+            let is_search = |it: &&Exchange| matches!(it.request, Request::Search(_));
+            for search in
+                record.exchanges.iter().filter(is_search).filter(|it| time.contains(&it.sent))
+            {
+                let is_answered = search.succeeded() && time.contains(&search.returned);
+                report.count("searches in an outage", 1);
+                report.count("searches in an outage that were answered in it", is_answered.into());
+            }
+        }
+    }
+}
+
 fn index(exchange: &Exchange) -> Value {
     let body = exchange.body::<Value>().ok().and_then(|body| body.get("index").cloned());
     body.unwrap_or_default()
