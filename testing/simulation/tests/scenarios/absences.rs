@@ -200,3 +200,35 @@ fn a_node_that_is_paused_again_and_again_still_answers_queries() {
         }
     });
 }
+
+/// Its pings then speak of a version that the original may never reach.
+#[test]
+fn a_node_that_changes_the_roster_of_a_copy_and_runs_on_stops_no_other() {
+    plant_named_bug();
+    for seed in 0..8 {
+        let told = world::run(seed, async |world| {
+            let mut plan = Plan::default();
+            plan.sponsors = 0;
+            let client = &Client::new(Fleet::launch(&world, plan));
+            client.fleet.settle().await;
+            let (fleet, (sound, misled)) = (&client.fleet, create(client).await);
+            // Its pulse stands still first, so that the copy has the latest.
+            let away = world.sever(Place::Processes, Place::Bucket);
+            sleep(ms(5_000)).await;
+            world.storage.lead_to(misled, world.storage.copy());
+            drop(away);
+            sleep(ms(5_000)).await;
+            let (host, cluster) = (fleet.computer(misled).unwrap().host(), fleet.cluster(misled));
+            let cluster = cluster.unwrap();
+            let change = async move {
+                cluster.set_weight(2).await;
+                cluster.view().roster.version
+            };
+            assert!(host.spawn(change).await > world.storage.roster().unwrap().version);
+            sleep(ms(5_000)).await;
+            succeed(client, sound, remove(1)).await;
+            succeed(client, sound, READ).await;
+        });
+        told.unwrap_or_else(|reason| panic!("seed {seed}: {reason}"));
+    }
+}

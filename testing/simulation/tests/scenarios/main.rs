@@ -42,6 +42,7 @@ mod lookups;
 mod moves;
 mod old_rosters;
 mod other_stores;
+mod outages;
 mod overloads;
 mod parts;
 mod past;
