@@ -1,5 +1,7 @@
 //! A healthy cluster: every node sees every write at once, without asking the bucket.
 
+use std::time::Instant;
+
 use freshet_local::{Faults, KeyKind, Profile, Stats};
 use futures::future::join_all;
 use serde_json::json;
@@ -96,18 +98,24 @@ async fn warm_queries_and_idle_namespaces_make_no_bucket_request() {
     })
     .await;
 
-    let (before, start) = (cluster.stats().await.unwrap(), std::time::Instant::now());
+    let (start, before) = (Instant::now(), cluster.stats().await.unwrap());
+    let mut hurried_reads = 0;
     for index in 0..300 {
         let query = json!({"rank_by": ["vector", "ANN", table.vector(index, 2)], "top_k": 10,
             "filters": ["group", "Lte", index % 10], "include_attributes": true});
+        let sent = Instant::now();
         table.query(&clients[index as usize % 2], &query).await;
+        // A roll call that is 25 ms late has the roster and its floor read, and again every 10 ms.
+        hurried_reads +=
+            sent.elapsed().as_millis().checked_sub(25).map_or(0, |ms| 2 * (1 + ms / 10));
     }
     let after = cluster.stats().await.unwrap();
     assert_eq!(namespace_requests(&after), namespace_requests(&before), "{before:?}\n{after:?}");
     let roster_reads = after.all.total.get - before.all.total.get;
-    // Three processes read it and its floor by the clock. On a busy machine, some late roll calls do too.
-    let most = 20 * (1 + start.elapsed().as_secs()) + 300 / 5;
-    assert!(roster_reads <= most, "{roster_reads} roster reads");
+    // Three processes read it five times a second, and the two nodes its floor. One read of each may have been on its way.
+    let reads_every = |period_ms| 2 + start.elapsed().as_millis() / period_ms;
+    let most = 3 * reads_every(200) + 2 * reads_every(600) + hurried_reads.min(300 / 5);
+    assert!(u128::from(roster_reads) <= most, "{roster_reads} roster reads, and not {most}");
 }
 
 #[tokio::test]
@@ -117,7 +125,7 @@ async fn no_write_query_or_takeover_waits_for_a_listing() {
     // With every listing taking hours, a request that waited for one would never be answered.
     let all = Profile { list_factor: Some(100_000), ..Default::default() };
     cluster.set_faults(&Faults { all, ..Default::default() }).await.unwrap();
-    let start = std::time::Instant::now();
+    let start = Instant::now();
     table.upsert(&cluster.client(0), 0..100, 1).await;
     let cast = cluster.cast(&table.name).await;
     cast.owner.kill().await;
