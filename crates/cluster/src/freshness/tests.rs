@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
+use super::canvass::Answer;
 use super::choice::choose;
 use super::{Freshness, Need, SponsorCall, Ticket};
 use crate::roster::Change;
 use crate::roster::tests::{evict, founder, roster_of};
-use crate::{FORMAT_5, Incarnation, Roster, SponsorSettings, View};
+use crate::{FORMAT_5, FORMAT_8, Incarnation, Roster, SponsorSettings, View};
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -203,18 +204,10 @@ fn a_choice_that_is_renewed_just_after_a_sponsors_eviction_can_land() {
 }
 
 #[test]
-fn an_idle_node_gives_its_sponsors_up_and_then_needs_no_fence() {
+fn an_idle_node_keeps_its_sponsors() {
     let mut node = Process::sponsored();
-    node.now = node.now + Duration::from_mins(5);
-    let release = node.propose();
-    node.land(&release);
-    assert_eq!(node.view.roster.after(&[evict(0, 4)], 0, 0).unwrap().unfenced().count(), 0);
-
-    node.ask();
-    let again = node.propose();
-    node.land(&again);
-    node.raise_floor();
-    assert_eq!(node.freshness.sponsors(), 3);
+    node.now = node.now + Duration::from_hours(1);
+    assert!(node.propose().is_empty() && node.freshness.sponsors() == 3);
 }
 
 #[test]
@@ -323,4 +316,99 @@ fn while_death_is_presumed_a_quorum_on_the_nodes_own_machine_proves_nothing() {
         node.hear_yes(&calls);
         assert_eq!((node.covers(ticket), ticket.needs_bucket()), (is_proved, !is_proved));
     }
+}
+
+/// Node 0 of five, whose roster is overdue.
+fn in_outage(change: impl FnOnce(&mut Roster)) -> Process {
+    let mut roster = roster_with_feature(5);
+    roster.features.insert(FORMAT_8.name.into());
+    change(&mut roster);
+    let mut node = Process::new(0, 3, roster);
+    let choice = node.propose();
+    node.land(&choice);
+    node.raise_floor();
+    node.now = node.now + ms(10_000);
+    node
+}
+
+impl Process {
+    /// One round, if the process wants any, with these `answers`.
+    fn canvass(&mut self, answers: impl IntoIterator<Item = Answer>) {
+        self.now = self.now + ms(300);
+        if let Some(mut round) = self.freshness.next_canvass(self.now) {
+            for answer in answers {
+                self.freshness.on_canvass_answer(&mut round, answer, self.now);
+            }
+        }
+    }
+
+    fn passes_roll_call(&mut self) -> bool {
+        let (ticket, calls) = self.ask();
+        self.hear_yes(&calls);
+        assert_eq!(self.covers(ticket), self.says_yes());
+        self.covers(ticket)
+    }
+}
+
+fn backing(members: usize) -> impl Iterator<Item = Answer> {
+    (0..members).map(|_| Answer::Backs(None))
+}
+
+#[test]
+fn an_overdue_roster_is_made_up_for_by_a_majority_for_a_second() {
+    let mut node = in_outage(|_| {});
+    for _ in 0..2 {
+        node.canvass(backing(1));
+        assert!(!node.passes_roll_call());
+    }
+    node.canvass(backing(2));
+    node.now = node.now + ms(999);
+    assert!(node.passes_roll_call());
+    node.now = node.now + ms(1);
+    assert!(!node.passes_roll_call());
+}
+
+#[test]
+fn one_member_that_knows_of_the_eviction_outweighs_any_majority_until_the_roster_is_read() {
+    let mut node = in_outage(|_| {});
+    node.canvass(backing(3).chain([Answer::KnowsOfEviction]));
+    assert!(!node.passes_roll_call());
+    node.canvass(backing(4));
+    assert!(!node.passes_roll_call());
+    node.freshness.on_shown(node.now);
+    node.now = node.now + ms(10_000);
+    node.canvass(backing(2));
+    assert!(node.passes_roll_call());
+}
+
+#[test]
+fn no_majority_makes_up_for_a_pause_an_older_build_or_half_of_the_least_presumption() {
+    let mut paused = in_outage(|_| {});
+    paused.freshness.on_pause(paused.now);
+    let older = in_outage(|roster| _ = roster.features.remove(FORMAT_8.name));
+    let presuming = |least| {
+        in_outage(|roster| {
+            roster.members[2].presumes_death_after = Some(ms(60_000));
+            roster.members[4].presumes_death_after = Some(ms(least));
+        })
+    };
+    let cases =
+        [(paused, false), (older, false), (presuming(20_600), false), (presuming(20_700), true)];
+    for (mut node, is_backed) in cases {
+        node.canvass(backing(4));
+        assert_eq!(node.passes_roll_call(), is_backed);
+    }
+}
+
+#[test]
+fn a_sponsor_that_lacks_the_bucket_hears_of_an_eviction_from_those_that_back_it() {
+    let mut sponsor = in_outage(|_| {});
+    let mut peer = Process::new(4, 0, sponsor.view.roster.clone());
+    peer.land(&[evict(1, 4)]);
+    let seen = sponsor.view.roster.version;
+    let answer = |asker| peer.freshness.answer_canvass(&peer.view, founder(asker), seen).unwrap();
+    assert_eq!(answer(1), Answer::KnowsOfEviction);
+    sponsor.canvass(backing(1).chain([answer(0)]));
+    let says_yes = |node| sponsor.freshness.says_yes(&sponsor.view, founder(node), sponsor.now);
+    assert!(says_yes(2) && !says_yes(1));
 }

@@ -4,7 +4,7 @@ use freshet_local::{Client, EVERYONE, Faults};
 use futures::future::join_all;
 use serde_json::json;
 
-use crate::fixture::{Cluster, pause, settled, until_true};
+use crate::fixture::{Cluster, gauge, pause, settled, until_true};
 use crate::table::{Table, page_from, versions};
 
 #[derive(Clone, Copy)]
@@ -145,8 +145,8 @@ async fn namespaces_follow_a_join_and_an_orderly_stop() {
 }
 
 #[tokio::test]
-async fn without_the_bucket_nodes_refuse_and_then_recover() {
-    let cluster = Cluster::start(2, &[]).await;
+async fn without_the_bucket_or_sponsors_nodes_refuse_and_then_recover() {
+    let cluster = Cluster::start(2, &["--sponsors=0"]).await;
     let (clients, mut table) = (cluster.clients(), Table::new("outage", 8));
     table.upsert(&clients[0], 0..100, 1).await;
     cluster.set_faults(&Faults::cut(&[EVERYONE])).await.unwrap();
@@ -155,6 +155,31 @@ async fn without_the_bucket_nodes_refuse_and_then_recover() {
     for reply in join_all(clients.iter().map(|client| client.query(&table.name, &query))).await {
         let reply = reply.unwrap();
         assert!(reply.status == 503 && reply.headers.contains_key("retry-after"), "{reply:?}");
+    }
+    cluster.set_faults(&Faults::default()).await.unwrap();
+    table.upsert(&clients[1], 50..150, 2).await;
+    table.check(&clients[0]).await;
+}
+
+#[tokio::test]
+async fn without_the_bucket_warm_queries_are_answered_and_writes_are_refused() {
+    let cluster = Cluster::start(2, &["--sponsors=3"]).await;
+    let (clients, mut table) = (cluster.clients(), Table::new("outage", 8));
+    table.upsert(&clients[0], 0..100, 1).await;
+    for client in &clients {
+        until_true("it has sponsors", async || {
+            gauge(client, "freshet_sponsors ").await == Some(2.0)
+        })
+        .await;
+        table.check(client).await;
+    }
+    cluster.set_faults(&Faults::cut(&[EVERYONE])).await.unwrap();
+    for client in &clients {
+        let is_noticed = async || gauge(client, "freshet_bucket_outage ").await == Some(1.0);
+        until_true("the outage is noticed", is_noticed).await;
+        let reply = client.write(&table.name, &table.batch(0..100, 2)).await.unwrap();
+        assert!(reply.status == 503 && reply.headers.contains_key("retry-after"), "{reply:?}");
+        table.check(client).await;
     }
     cluster.set_faults(&Faults::default()).await.unwrap();
     table.upsert(&clients[1], 50..150, 2).await;

@@ -154,6 +154,7 @@ async fn every_metric_in_the_dashboard_and_the_alerts_moves_in_a_troubled_cluste
     let names: Vec<_> = names.iter().map(String::as_str).collect();
     cluster.set_faults(&Faults::cut(&names)).await.unwrap();
     unseen.provoke(&cluster, "freshet_bucket_calls_failed_total", async || {}).await;
+    unseen.provoke(&cluster, "freshet_bucket_outage", async || {}).await;
     let list = async || drop(client.get("/v1/namespaces").await);
     unseen.provoke(&cluster, "freshet_requests_total", list).await;
 

@@ -3,7 +3,7 @@
 use freshet_local::{EVERYONE, Faults};
 use serde_json::Value;
 
-use crate::fixture::{Cluster, until_true};
+use crate::fixture::{Cluster, gauge, until_true};
 use crate::table::Table;
 use crate::tool::tool;
 
@@ -34,8 +34,20 @@ async fn status_shows_the_nodes_and_who_owns_what() {
 }
 
 #[tokio::test]
+async fn in_an_outage_a_node_that_can_answer_stays_ready_and_status_fails_all_the_same() {
+    let cluster = Cluster::start(1, &["--sponsors=3"]).await;
+    let client = cluster.client(0);
+    let has_sponsor = async || gauge(&client, "freshet_sponsors ").await == Some(1.0);
+    until_true("it has a sponsor", has_sponsor).await;
+    cluster.set_faults(&Faults::cut(&[EVERYONE])).await.unwrap();
+    assert_eq!(client.metadata("any").await.unwrap().status, 503);
+    until_true("it is ready", async || client.get("/readyz").await.unwrap().status == 200).await;
+    tool(&cluster, "status").await.failed("1 of 1 nodes cannot reach the bucket");
+}
+
+#[tokio::test]
 async fn in_an_outage_of_the_bucket_a_node_is_live_but_not_ready_and_status_fails() {
-    let cluster = Cluster::start(1, &[]).await;
+    let cluster = Cluster::start(1, &["--sponsors=0"]).await;
     let client = cluster.client(0);
     let probe = async |path| client.get(path).await.unwrap().status;
     cluster.set_faults(&Faults::cut(&[EVERYONE])).await.unwrap();

@@ -75,27 +75,31 @@ fn no_query_waits_for_the_bucket_while_every_node_restarts_in_turn() {
 
 #[test]
 fn requests_are_held_through_a_short_outage_and_refused_at_once_in_a_long_one() {
-    tell(
-        |_| {},
-        async |client| {
-            let (world, (_, router)) = (&client.fleet.world, create(client).await);
-            let cut = world.sever(Place::Processes, Place::Bucket);
-            sleep(ms(1_500)).await;
-            let mend = async {
-                sleep(ms(1_000)).await;
-                drop(cut);
-            };
-            tokio::join!(succeed(client, router, READ), mend);
+    // With sponsors, only a read of what is not open needs the bucket.
+    for (sponsors, name) in [(0, NAME), (3, "unopened")] {
+        tell(
+            |plan| plan.sponsors = sponsors,
+            async |client| {
+                let (world, (_, router)) = (&client.fleet.world, create(client).await);
+                let read = |patience| client.try_once(router, name, READ, patience);
+                let cut = world.sever(Place::Processes, Place::Bucket);
+                sleep(ms(1_500)).await;
+                let mend = async {
+                    sleep(ms(1_000)).await;
+                    drop(cut);
+                };
+                let (held, ()) = tokio::join!(read(CALM_PATIENCE), mend);
+                assert!(matches!(held, Attempt::Answered(_)), "{held:?}");
 
-            let _cut = world.sever(Place::Processes, Place::Bucket);
-            sleep(ms(1_500)).await;
-            assert_eq!(client.try_once(router, NAME, READ, ms(2_500)).await, Attempt::Refused(503));
-            for operation in [READ, remove(1)] {
-                let attempt = client.try_once(router, NAME, operation, ms(100)).await;
-                assert_eq!(attempt, Attempt::Refused(503));
-            }
-        },
-    );
+                let _cut = world.sever(Place::Processes, Place::Bucket);
+                sleep(ms(1_500)).await;
+                assert_eq!(read(ms(2_500)).await, Attempt::Refused(503));
+                assert_eq!(read(ms(100)).await, Attempt::Refused(503));
+                let write = client.try_once(router, NAME, remove(1), ms(100)).await;
+                assert_eq!(write, Attempt::Refused(503));
+            },
+        );
+    }
 }
 
 #[test]

@@ -34,7 +34,7 @@ async fn update_metadata(client: &Client, node: usize, body: Value) -> (u16, Val
 }
 
 /// Pins `NAME` to all three nodes, and lets every router learn of that. Gives its owner and another node.
-async fn create_pinned(client: &Client) -> (usize, usize) {
+pub(super) async fn create_pinned(client: &Client) -> (usize, usize) {
     let (owner, other) = create(client).await;
     assert_eq!(update_metadata(client, owner, json!({"pinning": {"replicas": 3}})).await.0, 200);
     keep_busy(client, 10).await;
@@ -114,7 +114,11 @@ fn in_an_outage_new_requests_are_refused_at_once_whatever_they_would_wait_for() 
                 {
                     let attempt =
                         client.try_once(node, name, Operation::Read(query), ms(500)).await;
-                    assert_eq!(attempt, Attempt::Refused(503), "`{name}` through {node}");
+                    if sponsors > 0 && name == NAME {
+                        assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+                    } else {
+                        assert_eq!(attempt, Attempt::Refused(503), "`{name}` through {node}");
+                    }
                 }
             },
         );
@@ -192,9 +196,13 @@ fn in_an_outage_no_read_waits_for_a_deletion_that_was_under_way_when_it_began() 
                     {
                         let (read, sent) =
                             (http::Request::builder().method(method).uri(&path), world.now());
-                        assert_eq!(keys::send(client, node, read, body).await, 503, "{path}");
+                        let status = keys::send(client, node, read, body).await;
+                        let is_answer = sponsors > 0 && matches!(status, 200 | 404);
+                        assert!(status == 503 || is_answer, "{path} got {status}");
                         assert!(world.now() - sent < ms(500), "{path} waited");
                     }
+                    // The check of the history judges such an answer.
+                    client.try_once(owner, NAME, READ, ms(500)).await;
                 };
                 let deletion = client.try_once(owner, NAME, Operation::Delete, ms(40_000));
                 tokio::join!(biased; deletion, outage);
