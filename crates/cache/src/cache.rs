@@ -61,7 +61,7 @@ struct Shared {
 }
 
 impl Cache {
-    /// A cache that uses at most `memory_bytes`, buffers included, over `disk` if there is one, with
+    /// A cache that holds at most `memory_bytes` of blocks, over `disk` if there is one, with
     /// whatever an earlier process left there.
     pub async fn start(
         host: Host,

@@ -33,6 +33,9 @@ const INDEX_WEIGHT: f64 = 16.0;
 /// The same for its codes, of which it would otherwise read megabytes (journal/beyond-memory.md).
 const CODES_WEIGHT: f64 = 128.0;
 const DETAIL_WEIGHT: f64 = 32.0;
+/// An index that holds no sieve saves far less while it is on disk, since the block cache keeps the few of its
+/// blocks that most queries read. So nearly all detail comes first.
+const INDEX_BESIDE_DETAIL_WEIGHT: f64 = 3.0;
 
 /// Uses count for half as much after this long.
 const HALF_LIFE: Duration = Duration::from_secs(120);
@@ -179,6 +182,9 @@ impl Candidate {
             Part::Detail if self.is_index_on_disk => (DETAIL_WEIGHT, part),
             // It saves only CPU, where the index saves round trips.
             Part::Detail => (INDEX_WEIGHT / 4.0, Part::Index),
+            Part::Index if self.is_index_on_disk && self.has(Part::Detail) => {
+                (INDEX_BESIDE_DETAIL_WEIGHT, part)
+            }
             Part::Index => (INDEX_WEIGHT, part),
             Part::Rows => (1.0, part),
         };
@@ -303,6 +309,14 @@ mod tests {
         assert_eq!(allot(GIB / 5, &candidates), [Level::Codes, Level::Detail]);
         assert_eq!(allot(GIB * 3 / 10, &candidates), [Level::Detail, Index]);
         assert_eq!(allot(2 * GIB, &candidates), [Index, Everything]);
+    }
+
+    #[test]
+    fn the_detail_of_a_quieter_namespace_comes_before_an_index_that_is_on_disk() {
+        let bytes = [GIB / 20, GIB / 20, GIB / 40, GIB];
+        let candidates = [(10.0, Level::Codes), (40.0, Index)]
+            .map(|(heat, level)| Candidate { bytes, ..busy(heat, level) });
+        assert_eq!(allot(GIB * 22 / 100, &candidates), [Level::Detail; 2]);
     }
 
     #[test]

@@ -47,27 +47,23 @@ pub(crate) struct Tiers {
     pub was_used: AtomicBool,
 }
 
-/// The parts of a memory limit, in bytes.
-struct Shares {
+/// What may be on its way to a cache of a given size, in bytes. That comes out of the memory which a node
+/// [keeps for reads](Bucket::limit_reads), and not out of the cache.
+struct InTransit {
     /// What requests may be reading from the bucket.
     bucket_reads: u64,
     /// The same for fills.
     downloads: u64,
     disk_reads: u64,
-    /// What is left for blocks.
-    blocks: u64,
 }
 
-impl Shares {
+impl InTransit {
     fn of(limit: u64) -> Self {
         // The floor lets one cold query take one round trip; the ceilings fill a network card.
         let bucket_reads = (limit / 8).clamp(32 * MIB, 512 * MIB);
         let downloads = (limit / 4).clamp(16 * MIB, 256 * MIB);
         let disk_reads = (limit / 64).clamp(8 * MIB, 16 * MIB);
-        // Under a small limit the floors would leave nothing for blocks. The queues are seldom
-        // both full, so no more than three sixteenths are set aside for them.
-        let in_transit = (bucket_reads + downloads + disk_reads).min(limit / 16 * 3);
-        Self { bucket_reads, downloads, disk_reads, blocks: limit - in_transit }
+        Self { bucket_reads, downloads, disk_reads }
     }
 
     /// A drive is kept busy by a few hundred small reads, or by a few megabytes. More would only
@@ -86,7 +82,7 @@ impl Shares {
         Queue::new(bytes, |priority| Limits { most: most(priority), assured: 0.0 })
     }
 
-    /// Keeps what the cache's reads of the bucket hold within its memory.
+    /// Bounds what the cache's reads of the bucket hold.
     fn limit(&self, bucket_queue: &Queue) {
         for (priority, bytes) in [
             (Priority::AwaitedFill, self.downloads),
@@ -114,13 +110,13 @@ impl Tiers {
         memory_bytes: u64,
         disk: Option<Arc<dyn Disk>>,
     ) -> Self {
-        let shares = Shares::of(memory_bytes);
-        shares.limit(bucket.queue());
+        let in_transit = InTransit::of(memory_bytes);
+        in_transit.limit(bucket.queue());
         Self {
             disk: DiskTier::new(host.clone(), disk),
             host,
-            memory: Memory::new(shares.blocks),
-            disk_queue: shares.disk_queue(),
+            memory: Memory::new(memory_bytes),
+            disk_queue: in_transit.disk_queue(),
             bucket_queue: bucket.queue().clone(),
             lines: Lines::default(),
             standby_pace: Pace::default(),
