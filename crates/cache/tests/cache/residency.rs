@@ -142,7 +142,8 @@ async fn a_busy_namespace_that_has_left_soon_makes_way() {
 #[tokio::test(start_paused = true)]
 async fn writes_that_turn_the_disk_over_five_times_evict_nothing_that_is_live() {
     let machine = Machine::new(64 * MIB);
-    let cache = machine.start(4 * MIB).await;
+    // Too little for the written index, so that both of its parts go to disk at once.
+    let cache = machine.start(13 * MIB / 4).await;
     let idle = Segment::typical(&machine.store, "idle", 0, 40).await;
     idle.warm(&cache).await;
     for id in 1..=34 {
