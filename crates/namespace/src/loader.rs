@@ -24,6 +24,8 @@ const MAX_ROUNDS: usize = 1 << 20;
 const MAX_ROUNDS_IN_PLACE: usize = 6;
 /// It may pin this much meanwhile. That needs no turn, since the threads bound how many do.
 const MAX_BYTES_IN_PLACE: u64 = 2 * MAX_UNCHARGED_BYTES;
+/// Searches that wait this long for a thread lack threads.
+const CROWDED_DELAY: Duration = Duration::from_millis(2);
 /// A hybrid query has two searches. A request with more than this would take too much memory at once.
 const MAX_SIDE_BY_SIDE: usize = 4;
 /// A query waits this long for a turn at the bucket, and is then refused. Longer queues would leave it
@@ -147,10 +149,15 @@ impl<'a> Loader<'a> {
         step: impl FnMut(&Reader) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
         // Handing each round of reads to another thread and back would cost more than the search.
-        if self.task == Task::Query && lane.is_some() && self.cache.is_read_in_place() {
-            let max_waiting = self.context.settings.search_threads.div_ceil(2);
-            let step = reading_in_place(self.cache.clone(), max_waiting, step);
-            return Box::pin(self.run_with(self.reader(), Some(Lane::Query), step)).await;
+        if let Some(lane) = lane
+            && self.task == Task::Query
+            && self.cache.is_read_in_place()
+        {
+            let step = reading_in_place(self.cache.clone(), self.max_waiting(), step);
+            // The threads that serve connections must never wait for the drive.
+            let lane = if lane == Lane::Brief { Lane::Medium } else { lane };
+            let lane = if self.cache.lacks_rows() { Lane::Query } else { lane };
+            return Box::pin(self.run_with(self.reader(), Some(lane), step)).await;
         }
         // Listing what it lacks can take a search ten times its forecast, and a flood of those would fill the network threads.
         let is_in_cold_flood = self.task == Task::Query
@@ -158,6 +165,14 @@ impl<'a> Loader<'a> {
             && self.context.pins.is_flooded_by(Share::current().tenant);
         let lane = lane.map(|lane| if is_in_cold_flood { Lane::Query } else { lane });
         self.run_with(self.reader(), lane, step).await
+    }
+
+    /// How many threads may wait for the drive at once. That takes no core, so any may, unless searches lack threads.
+    fn max_waiting(&self) -> usize {
+        match self.context.host.search_delay() < CROWDED_DELAY {
+            true => usize::MAX,
+            false => self.context.settings.search_threads.div_ceil(2),
+        }
     }
 
     /// Does the `work` for each of a request's `items`, which gets a loader and the item's index. If a few would each wait
