@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 
 use arc_swap::{ArcSwap, Guard};
 use foldhash::fast::FixedState;
-use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Tier};
+use freshet_format::{Block, BlockKey, BlockSource, ObjectId, Outline, Tier};
 use freshet_governor::Tenant;
 use freshet_model::Name;
 use metrics::counter;
@@ -19,7 +19,7 @@ use crate::holdings::Holdings;
 use crate::part::FileName;
 use crate::single_flight::Loads;
 use crate::tiers::{Keys, Tiers};
-use crate::view::View;
+use crate::view::{SegmentView, View};
 
 pub(crate) struct Entry {
     pub name: Name,
@@ -160,8 +160,8 @@ impl BlockSource for Entry {
         self.mapped_block(key).or_else(|| self.tiers.memory.blocks.get(&(self.name_hash, key)))
     }
 
-    fn block_map(&self, object: ObjectId) -> Option<Arc<BlockMap>> {
-        self.view().segments.get(&object)?.block_map.clone()
+    fn outline(&self, object: ObjectId) -> Outline {
+        self.view().segments.get(&object).map(SegmentView::outline).unwrap_or_default()
     }
 
     fn tier(&self, object: ObjectId, offset: u64) -> Tier {

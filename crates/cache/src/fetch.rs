@@ -196,7 +196,8 @@ async fn enter_disk(
     Ok(entry.tiers.host.until(deadline, entering).await.ok())
 }
 
-/// Waits until the records that are only in the bucket may be read, if there are any.
+/// Waits until the records that are only in the bucket may be read, if there are any. Only this refuses
+/// them: if their line is too long, or a throttle would hold them up.
 async fn enter_bucket(
     entry: &Entry,
     ticket: Ticket,
@@ -213,7 +214,13 @@ async fn enter_bucket(
         Priority::Deferrable => (patience.deferred(), &entry.tiers.lines.deferred_at_bucket),
         _ => (patience, &entry.tiers.lines.records),
     };
-    patience.wait_for(line, entry.tiers.bucket_queue.enter(priority, ticket, cost)).await.map(Some)
+    let permit = patience.wait_for(line, entry.tiers.bucket_queue.enter(priority, ticket, cost));
+    let permit = permit.await?;
+    // A query's records are admitted together, or its own reads would get it refused.
+    if priority == Priority::Records {
+        entry.tiers.bucket.admit(priority).map_err(|_| FetchError::Crowded)?;
+    }
+    Ok(Some(permit))
 }
 
 fn disk_cost<'a>(groups: impl Iterator<Item = &'a Group>) -> Option<Cost> {
@@ -314,10 +321,14 @@ fn locate(
     let blocks = blocks.iter().map(|(object, block)| (*object, *block, None));
     let records = records.iter().map(|(object, it)| (*object, it.block, Some(it.record)));
     let mut groups = BTreeMap::new();
+    // Without the disk, rows come from the bucket, and their whole blocks are then kept like any others.
+    let is_disk_readable = entry.tiers.disk.is_readable();
     for (object, block, record) in blocks.chain(records) {
         let (key, segment) = (block.key(object), view.segments.get(&object));
-        let mapped = segment.and_then(|segment| segment.mapped_block(block.offset));
-        if let Some(found) = mapped.or_else(|| entry.peek_loose(key)) {
+        let is_unkept =
+            is_disk_readable && segment.is_some_and(|it| it.unkept().contains(&key.offset));
+        let mapped = || segment.and_then(|segment| segment.mapped_block(block.offset));
+        if !is_unkept && let Some(found) = mapped().or_else(|| entry.peek_loose(key)) {
             at_hand.push((key, found));
             continue;
         }
@@ -427,10 +438,6 @@ async fn read_records(
         assert!(groups.is_empty(), "records are read from the bucket only in turn");
         return Ok(Vec::new());
     };
-    // Records serve only one query. They are admitted together, or its own reads would get it refused.
-    if priority(groups.iter()) == Priority::Records {
-        entry.tiers.bucket.admit(Priority::Records).map_err(|_| FetchError::Crowded)?;
-    }
     let (mut found, mut reads, mut reading) = (Vec::new(), Vec::new(), Cost::default());
     for &Group { segment, ref pieces, .. } in groups {
         for run in runs(pieces, BUCKET_GAP_BYTES) {

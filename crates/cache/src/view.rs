@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_format::{Block, BlockMap, ObjectId, Tier};
+use freshet_format::{Block, BlockMap, ObjectId, Outline, Tier};
 
 use crate::holdings::{Arrival, CachedPart, CachedSegment, Holdings};
 use crate::part::{FileName, Part};
@@ -81,6 +81,16 @@ impl SegmentView {
     /// The part that holds `offset`.
     pub(crate) fn part_at(&self, offset: u64) -> Part {
         Part::at(offset, |part| &self.part(part).range)
+    }
+
+    pub(crate) fn outline(&self) -> Outline {
+        Outline { block_map: self.block_map.clone(), unkept: self.unkept() }
+    }
+
+    /// Its rows, if they are on disk. What is read of those never enters the block cache.
+    pub(crate) fn unkept(&self) -> Range<u64> {
+        let rows = self.part(Part::Rows);
+        if rows.tier == Tier::Disk { rows.range.clone() } else { 0..0 }
     }
 
     pub(crate) fn mapped_block(&self, offset: u64) -> Option<Block> {

@@ -67,7 +67,8 @@ impl BlockRef {
 
 const ALIGNMENT: usize = 64;
 
-/// A verified payload, aligned to 64 bytes so that it can be viewed as any array. Cheap to clone.
+/// A verified payload. Unless it is [lent](Self::lent), it is aligned to 64 bytes, so that it can be viewed as any
+/// array. Cheap to clone.
 #[derive(Clone)]
 pub struct Block {
     /// The payload, with padding around it. An allocator that is asked for the alignment takes its slow path.
@@ -89,6 +90,12 @@ impl Block {
         let payload = start as u32..end.try_into().expect("blocks are far below 4 GiB");
         // SAFETY: `start` is under `ALIGNMENT`, so those three writes have left no gap.
         Self { padded: unsafe { padded.assume_init() }, payload }
+    }
+
+    /// The `payload` where it lies in `buffer`, which the caller vouches for. All of the buffer lives as long as it does.
+    pub fn lent(buffer: &Arc<[u8]>, payload: Range<usize>) -> Self {
+        assert!(payload.start <= payload.end && payload.end <= buffer.len().min(u32::MAX as usize));
+        Self { padded: buffer.clone(), payload: payload.start as u32..payload.end as u32 }
     }
 
     /// Verifies the whole blocks in `bytes`, which were read from `start`.
@@ -146,9 +153,12 @@ impl Deref for Block {
 }
 
 fn checksum(key: BlockKey, payload: &[u8]) -> u32 {
+    let mut name = [0; size_of::<u128>() + size_of::<u64>()];
+    let (object, offset) = name.split_at_mut(size_of::<u128>());
+    object.copy_from_slice(&key.object.0.to_le_bytes());
+    offset.copy_from_slice(&key.offset.to_le_bytes());
     let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&key.object.0.to_le_bytes());
-    hasher.update(&key.offset.to_le_bytes());
+    hasher.update(&name);
     hasher.update(payload);
     hasher.finalize()
 }

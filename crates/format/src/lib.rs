@@ -20,7 +20,7 @@ pub use block_map::BlockMap;
 pub use encoding::{Kinds, Unknown, lossless, packed};
 pub use error::{Damaged, DecodeError, Unsupported};
 pub use feature::Feature;
-pub use reader::{BlockSource, ReadError, Reader, Tier, Undefined};
+pub use reader::{BlockSource, Outline, ReadError, Reader, Tier, Undefined};
 pub use record::{Record, RecordRef};
 pub use round::Round;
 pub use rows::{FoundRow, RowLayout, RowRecord, RowTable, RowWriter};

@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::cell::{Cell, OnceCell, RefCell};
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -32,8 +33,16 @@ const PIN_COST_BYTES: u64 = 128;
 /// be interrupted.
 const BLOCK_NANOS: u64 = 1_000;
 
-/// An object, and its block map if the source has one.
-type BorrowedMap = (ObjectId, Option<Arc<BlockMap>>);
+/// What a source says of one object, for a computation that will want many of its blocks.
+#[derive(Clone, Default)]
+pub struct Outline {
+    /// Some or all of its blocks.
+    pub block_map: Option<Arc<BlockMap>>,
+    /// The offsets at which it is not worth [asking](BlockSource::get) for any other block.
+    pub unkept: Range<u64>,
+}
+
+type BorrowedMap = (ObjectId, Outline);
 
 #[derive(Default)]
 struct BlockMaps {
@@ -57,9 +66,9 @@ pub trait BlockSource: Send + Sync {
     /// The block, if it is in memory.
     fn get(&self, key: BlockKey) -> Option<Block>;
 
-    /// Some or all of the object's blocks, for a computation that will want many.
-    fn block_map(&self, _object: ObjectId) -> Option<Arc<BlockMap>> {
-        None
+    /// What it has of the object now.
+    fn outline(&self, _object: ObjectId) -> Outline {
+        Outline::default()
     }
 
     /// Where the object's bytes at `offset` are.
@@ -185,7 +194,9 @@ impl Reader {
         block: BlockRef,
     ) -> Result<Option<Cow<'_, Block>>, Damaged> {
         let key = block.key(object);
-        let found = self.find_pinned(key).or_else(|| self.source.get(key));
+        let is_unkept = || self.outline(object).is_some_and(|it| it.unkept.contains(&block.offset));
+        let ask = || if is_unkept() { None } else { self.source.get(key) };
+        let found = self.find_pinned(key).or_else(ask);
         found.map(|found| of_size(Cow::Owned(found), block)).transpose()
     }
 
@@ -229,12 +240,15 @@ impl Reader {
     /// Those of the object's blocks that can be borrowed, if any can.
     #[inline]
     pub fn block_map(&self, object: ObjectId) -> Option<&BlockMap> {
+        self.outline(object)?.block_map.as_deref()
+    }
+
+    #[inline]
+    fn outline(&self, object: ObjectId) -> Option<&Outline> {
         let BlockMaps { first, rest } = &*self.block_maps;
         let rest = || rest.get_or_init(|| vec![OnceCell::new(); MAX_BLOCK_MAPS - FIRST_BLOCK_MAPS]);
-        self.block_map_among(first, object)
-            .or_else(|| self.block_map_among(rest(), object))?
-            .1
-            .as_deref()
+        let found = self.block_map_among(first, object);
+        found.or_else(|| self.block_map_among(rest(), object)).map(|(_, outline)| outline)
     }
 
     /// The cell of `object`, which takes the first free one if it has none yet.
@@ -243,7 +257,7 @@ impl Reader {
         cells: &'a [OnceCell<BorrowedMap>],
         object: ObjectId,
     ) -> Option<&'a BorrowedMap> {
-        let ask = || (object, self.source.block_map(object));
+        let ask = || (object, self.source.outline(object));
         cells.iter().map(|cell| cell.get_or_init(ask)).find(|(mapped, _)| *mapped == object)
     }
 

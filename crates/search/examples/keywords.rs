@@ -8,7 +8,7 @@
 use std::error::Error;
 use std::sync::Arc;
 
-use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Reader};
+use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Outline, Reader};
 use freshet_model::{Changes, Id, Name, Scalar, Schema};
 use freshet_search::{Built, Checkpoint, Chunk, IdLookups, Search, Segment, Snapshot, fold};
 use rand::rngs::SmallRng;
@@ -33,8 +33,8 @@ impl BlockSource for InMemory {
         self.0.get(key.offset).cloned()
     }
 
-    fn block_map(&self, _: ObjectId) -> Option<Arc<BlockMap>> {
-        Some(self.0.clone())
+    fn outline(&self, _: ObjectId) -> Outline {
+        Outline { block_map: Some(self.0.clone()), ..Outline::default() }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -95,24 +96,35 @@ impl Directory {
 
 /// Zeroed bytes with a stretch that starts on a page boundary, as direct I/O requires.
 pub(super) struct Aligned {
-    bytes: Vec<u8>,
-    start: usize,
+    bytes: Arc<[u8]>,
+    stretch: Range<usize>,
 }
 
 impl Aligned {
+    #[allow(unsafe_code, reason = "pages that are never used must not be touched")]
     pub(super) fn new(length: usize) -> Self {
-        let mut bytes = vec![0; length + PAGE];
+        // SAFETY: zeros are bytes.
+        let bytes = unsafe { Arc::<[u8]>::new_zeroed_slice(length + PAGE).assume_init() };
         let start = bytes.as_ptr().addr().next_multiple_of(PAGE) - bytes.as_ptr().addr();
-        bytes.truncate(start + length);
-        Self { bytes, start }
+        Self { bytes, stretch: start..start + length }
+    }
+
+    /// Whether any block still lies in it.
+    pub(super) fn is_lent(&self) -> bool {
+        Arc::strong_count(&self.bytes) > 1
+    }
+
+    /// All of its bytes, and where the stretch starts.
+    pub(super) fn for_lending(&mut self) -> (&mut Arc<[u8]>, usize) {
+        (&mut self.bytes, self.stretch.start)
     }
 
     pub(super) fn as_ref(&self) -> &[u8] {
-        &self.bytes[self.start..]
+        &self.bytes[self.stretch.clone()]
     }
 
     pub(super) fn as_mut(&mut self) -> &mut [u8] {
-        &mut self.bytes[self.start..]
+        &mut Arc::get_mut(&mut self.bytes).expect("it is not lent")[self.stretch.clone()]
     }
 }
 

@@ -21,9 +21,9 @@ use rustix::io::Errno;
 use tokio::sync::oneshot;
 
 use super::directory::{Aligned, Directory};
-use super::ring::{self, Ring, Transfer};
+use super::ring::{self, Filled, Ring, Transfer};
 use crate::part::{FileName, PAGE_BYTES};
-use crate::read::{Accepted, Read};
+use crate::read::{Accepted, Read, accept_in_place};
 use crate::runs::MAX_DISK_RUN_BYTES;
 
 /// With a few dozen reads each, these fill a drive's queue.
@@ -39,11 +39,13 @@ const MAX_QUEUED_JOBS: usize = 16 << 10;
 /// pages cost more to fault in and clear than the read does.
 const KEPT_BUFFER_BYTES: usize = 512 << 10;
 const _: () = assert!(MAX_DISK_RUN_BYTES + 2 * PAGE_BYTES <= KEPT_BUFFER_BYTES as u64);
+/// A thread that searches has a second buffer, in which its query's first wave of rows stays.
+const LENDABLE_BYTES: usize = 384 << 10;
 /// Several times what a busy drive takes over a wave of rows.
 const MAX_WAIT_IN_PLACE: Duration = Duration::from_millis(20);
 
 thread_local! {
-    static OWN_RING: RefCell<Option<Ring>> = RefCell::new(Ring::new(KEPT_BUFFER_BYTES));
+    static OWN_RING: RefCell<Option<Ring>> = RefCell::new(Ring::new(LENDABLE_BYTES, KEPT_BUFFER_BYTES));
 }
 
 type Found = Vec<Option<Accepted>>;
@@ -61,7 +63,7 @@ pub(super) struct Readers {
 
 impl Readers {
     pub(super) fn start(directory: &Arc<Directory>, may_use_rings: bool) -> io::Result<Self> {
-        let has_rings = may_use_rings && directory.is_direct() && Ring::new(0).is_some();
+        let has_rings = may_use_rings && directory.is_direct() && Ring::new(0, 0).is_some();
         let (jobs, queue) = crossbeam_channel::bounded(MAX_QUEUED_JOBS);
         for _ in 0..if has_rings { RING_THREADS } else { PLAIN_THREADS } {
             let (directory, queue) = (directory.clone(), queue.clone());
@@ -94,7 +96,7 @@ impl Readers {
 }
 
 fn serve(directory: &Directory, queue: &Receiver<Job>, has_ring: bool) {
-    let mut ring = has_ring.then(|| Ring::new(KEPT_BUFFER_BYTES)).flatten();
+    let mut ring = has_ring.then(|| Ring::new(0, KEPT_BUFFER_BYTES)).flatten();
     let mut kept = Aligned::new(0);
     let open = |name: &FileName| match directory.for_reading(name) {
         Err(error) if is_shortage(&error) => Err(error),
@@ -104,14 +106,14 @@ fn serve(directory: &Directory, queue: &Receiver<Job>, has_ring: bool) {
         let found = Batch::plan(&reads, directory.alignment(), open).map(|mut batch| {
             batch.count();
             if let Some(buffer) = ring.as_mut().and_then(|ring| batch.read_through(ring, None)) {
-                return batch.accept(&reads, buffer).collect();
+                return batch.accept(&reads, buffer);
             }
             // No file is blamed for a ring's failure, so each read is tried once more by itself.
             if kept.as_ref().len() < batch.buffer_bytes {
                 kept = Aligned::new(batch.buffer_bytes);
             }
             batch.read_one_by_one(kept.as_mut());
-            batch.accept(&reads, kept.as_ref()).collect()
+            batch.accept(&reads, Filled::Plain(kept.as_ref()))
         });
         let _ = reply.send(found);
         if kept.as_ref().len() > KEPT_BUFFER_BYTES {
@@ -124,7 +126,7 @@ fn serve(directory: &Directory, queue: &Receiver<Job>, has_ring: bool) {
 /// Makes the reads on this thread, unless they are large, need a file opened, fail or take long.
 pub(super) fn read_in_place(directory: &Directory, mut reads: &[Read]) -> Option<Found> {
     let open = |name: &FileName| directory.if_open(name).map(Some).ok_or(());
-    let mut found = Vec::with_capacity(reads.len());
+    let mut found = Vec::new();
     while !reads.is_empty() {
         let first =
             reads.split_off(..batch_length(reads, ring::MAX_READS, directory.alignment()))?;
@@ -135,7 +137,10 @@ pub(super) fn read_in_place(directory: &Directory, mut reads: &[Read]) -> Option
         OWN_RING.with_borrow_mut(|ring| {
             let buffer = batch.read_through(ring.as_mut()?, Some(MAX_WAIT_IN_PLACE))?;
             batch.count();
-            found.extend(batch.accept(first, buffer));
+            match batch.accept(first, buffer) {
+                accepted if found.is_empty() => found = accepted,
+                accepted => found.extend(accepted),
+            }
             Some(())
         })?;
     }
@@ -200,7 +205,7 @@ impl Batch {
         &mut self,
         ring: &'a mut Ring,
         limit: Option<Duration>,
-    ) -> Option<&'a [u8]> {
+    ) -> Option<Filled<'a>> {
         let buffer = ring.read(&self.transfers, self.buffer_bytes, limit)?;
         self.transfers.iter_mut().for_each(|transfer| transfer.is_done = true);
         Some(buffer)
@@ -213,12 +218,22 @@ impl Batch {
         }
     }
 
-    fn accept(self, reads: &[Read], buffer: &[u8]) -> impl Iterator<Item = Option<Accepted>> {
-        let accept = move |(read, wanted): (&Read, Option<(usize, Range<usize>)>)| {
-            let (_, bytes) = wanted.filter(|(transfer, _)| self.transfers[*transfer].is_done)?;
-            read.accept(&buffer[bytes])
-        };
-        reads.iter().zip(self.wanted).map(accept)
+    fn accept(&self, reads: &[Read], filled: Filled<'_>) -> Found {
+        let done = reads.iter().zip(&self.wanted).map(|(read, wanted)| {
+            let (transfer, place) = wanted.as_ref()?;
+            self.transfers[*transfer].is_done.then(|| (read, place.clone()))
+        });
+        match filled {
+            Filled::Plain(buffer) => {
+                done.map(|it| it.and_then(|(read, place)| read.accept(&buffer[place]))).collect()
+            }
+            Filled::Lendable(buffer) => {
+                let (bytes, start) = buffer.for_lending();
+                let shift =
+                    |(read, it): (_, Range<usize>)| (read, start + it.start..start + it.end);
+                accept_in_place(done.map(|it| it.map(shift)), bytes)
+            }
+        }
     }
 }
 

@@ -5,6 +5,8 @@ use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::directory::Aligned;
+
 /// The reads that a ring takes at once.
 pub(super) const MAX_READS: usize = 128;
 
@@ -15,6 +17,15 @@ pub(super) struct Transfer {
     /// Where in the batch's buffer it goes.
     pub target: Range<usize>,
     pub is_done: bool,
+}
+
+/// The buffer that a batch has been read into.
+#[cfg_attr(not(target_os = "linux"), expect(dead_code, reason = "there is no ring to fill one"))]
+pub(super) enum Filled<'a> {
+    /// Blocks may stay in it. The ring does without it until they have gone.
+    Lendable(&'a mut Aligned),
+    /// What is wanted must be copied out.
+    Plain(&'a [u8]),
 }
 
 #[cfg(target_os = "linux")]
@@ -30,25 +41,27 @@ mod linux {
     use rustix::io::Errno;
 
     use crate::local::directory::Aligned;
-    use crate::local::ring::{MAX_READS, Transfer};
+    use crate::local::ring::{Filled, MAX_READS, Transfer};
 
-    /// A ring, and the buffer that its reads go to.
+    /// A ring, and the buffers that its reads go to.
     pub(crate) struct Ring {
         ring: IoUring,
-        /// While any read is outstanding, this is the kernel's: it is neither read nor freed.
-        buffer: Aligned,
+        /// While any read is outstanding, these are the kernel's: they are neither read nor freed.
+        /// Reads go to the first unless it is lent or too small. The second is never lent.
+        buffers: [Aligned; 2],
         outstanding: usize,
     }
 
     impl Ring {
         /// A ring for the calling thread alone, if the system allows one.
-        pub(crate) fn new(buffer_bytes: usize) -> Option<Self> {
+        pub(crate) fn new(lendable_bytes: usize, buffer_bytes: usize) -> Option<Self> {
             // From Linux 6.1, these flags spare the thread a wake-up for each read that completes.
             let mut quiet = IoUring::builder();
             quiet.setup_single_issuer().setup_defer_taskrun();
             let entries = MAX_READS as u32;
             let ring = quiet.build(entries).or_else(|_| IoUring::new(entries)).ok()?;
-            Some(Self { ring, buffer: Aligned::new(buffer_bytes), outstanding: 0 })
+            let buffers = [lendable_bytes, buffer_bytes].map(Aligned::new);
+            Some(Self { ring, buffers, outstanding: 0 })
         }
 
         /// Makes the reads, and gives the buffer if all of them succeeded in full within `limit`.
@@ -58,7 +71,7 @@ mod linux {
             transfers: &[Transfer],
             buffer_bytes: usize,
             limit: Option<Duration>,
-        ) -> Option<&[u8]> {
+        ) -> Option<Filled<'_>> {
             assert!(transfers.len() <= MAX_READS);
             // A time limit needs Linux 5.11.
             if limit.is_some() && !self.ring.params().is_feature_ext_arg() {
@@ -72,25 +85,31 @@ mod linux {
             if self.outstanding > 0 {
                 self.wait(Some(Duration::ZERO))?;
             }
-            if self.buffer.as_ref().len() < buffer_bytes {
-                self.buffer = Aligned::new(buffer_bytes);
+            let [lendable, plain] = &mut self.buffers;
+            let is_plain = lendable.is_lent() || lendable.as_ref().len() < buffer_bytes;
+            if is_plain && plain.as_ref().len() < buffer_bytes {
+                *plain = Aligned::new(buffer_bytes);
             }
-            self.push(transfers);
+            self.push(transfers, usize::from(is_plain));
             let is_whole = self.wait(limit)?;
-            is_whole.then(|| self.buffer.as_ref())
+            let [lendable, plain] = &mut self.buffers;
+            is_whole.then(|| match is_plain {
+                true => Filled::Plain(plain.as_ref()),
+                false => Filled::Lendable(lendable),
+            })
         }
 
         /// Frees a buffer that has grown beyond `bytes`.
         pub(crate) fn trim(&mut self, bytes: usize) {
-            if self.outstanding == 0 && self.buffer.as_ref().len() > bytes {
-                self.buffer = Aligned::new(bytes);
+            if self.outstanding == 0 && self.buffers[1].as_ref().len() > bytes {
+                self.buffers[1] = Aligned::new(bytes);
             }
         }
 
-        fn push(&mut self, transfers: &[Transfer]) {
+        fn push(&mut self, transfers: &[Transfer], buffer: usize) {
             assert_eq!(self.outstanding, 0);
-            let length = self.buffer.as_ref().len();
-            let start = self.buffer.as_mut().as_mut_ptr();
+            let buffer = self.buffers[buffer].as_mut();
+            let (start, length) = (buffer.as_mut_ptr(), buffer.len());
             let mut queue = self.ring.submission();
             for Transfer { file, offset, target, .. } in transfers {
                 assert!(target.start <= target.end && target.end <= length);
@@ -136,7 +155,7 @@ mod linux {
     impl Drop for Ring {
         fn drop(&mut self) {
             if self.outstanding > 0 {
-                std::mem::forget(std::mem::replace(&mut self.buffer, Aligned::new(0)));
+                std::mem::forget(std::mem::replace(&mut self.buffers, [0; 2].map(Aligned::new)));
             }
         }
     }
@@ -148,7 +167,7 @@ pub(super) enum Ring {}
 
 #[cfg(not(target_os = "linux"))]
 impl Ring {
-    pub(super) fn new(_: usize) -> Option<Self> {
+    pub(super) fn new(_: usize, _: usize) -> Option<Self> {
         None
     }
 
@@ -157,7 +176,7 @@ impl Ring {
         _: &[Transfer],
         _: usize,
         _: Option<std::time::Duration>,
-    ) -> Option<&[u8]> {
+    ) -> Option<Filled<'_>> {
         match *self {}
     }
 

@@ -293,3 +293,31 @@ async fn a_read_in_place_gives_the_same_rows_as_the_readers_and_never_damaged_on
     }
     assert!(namespace.fetch_in_place(&[], &rows, 1).is_none());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_are_read_in_place_are_aligned_and_outlast_the_next_read() {
+    let machine = Machine::new(IoMode::Uring);
+    // Odd sizes put these records at every alignment.
+    let segment = Segment::with_records_of(&machine.store, "uneven", 1, 8 * MIB, 3001, [9]).await;
+    let cache = machine.start(256 * MIB).await;
+    segment.warm(&cache).await;
+    let namespace = segment.open(&cache);
+    let waves = [&segment.records[..20], &segment.records[500..520]];
+    let wanted = waves.map(|wave| Vec::from_iter(wave.iter().map(|it| (segment.place.id, *it))));
+    let both_are_read = async || {
+        namespace.fetch(&[], &wanted[0]).await.unwrap();
+        let [Some(first), Some(second)] =
+            [0, 1].map(|at| namespace.fetch_in_place(&[], &wanted[at], 1))
+        else {
+            return !namespace.is_read_in_place();
+        };
+        for (found, wave) in [first, second].into_iter().zip(waves) {
+            assert!(
+                found.blocks.iter().all(|(_, block)| block.as_ptr().cast::<f32>().is_aligned())
+            );
+            segment.check(found, &[], wave);
+        }
+        true
+    };
+    machine.until("both waves are read in place", both_are_read).await;
+}

@@ -33,6 +33,18 @@ impl Segment {
         row_bytes: u64,
         index_sizes: impl IntoIterator<Item = usize>,
     ) -> Self {
+        Self::with_records_of(store, namespace, id, row_bytes, RECORD_BYTES, index_sizes).await
+    }
+
+    /// The same, with records of another size.
+    pub async fn with_records_of(
+        store: &Scripted,
+        namespace: &str,
+        id: u128,
+        row_bytes: u64,
+        record_bytes: usize,
+        index_sizes: impl IntoIterator<Item = usize>,
+    ) -> Self {
         let (id, mut records) = (ObjectId(id), Vec::new());
         let mut writer = BlockWriter::new(id);
         for _ in 0..row_bytes / ROW_BLOCK_BYTES {
@@ -40,8 +52,8 @@ impl Segment {
             for _ in 0..RECORDS_PER_BLOCK {
                 let offset = writer.offset() + (HEADER_BYTES + stored.len()) as u64;
                 let key = BlockKey { object: id, offset };
-                Block::store(key, &payload(key, RECORD_BYTES), &mut stored);
-                places.push(stored.len() - RECORD_BYTES..stored.len());
+                Block::store(key, &payload(key, record_bytes), &mut stored);
+                places.push(stored.len() - record_bytes..stored.len());
             }
             let block = writer.push(&stored);
             records

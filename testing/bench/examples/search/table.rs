@@ -8,7 +8,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use freshet_bench::data::Dataset;
 use freshet_bench::data::filter::Filter;
-use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Reader};
+use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Outline, Reader};
 use freshet_model::{Changes, Document, Id, Name, Query, Scalar, Schema};
 use freshet_search::{
     Built, Checkpoint, Chunk, IdLookups, Segment, SegmentInfo, Snapshot, fold, merge,
@@ -54,8 +54,8 @@ impl BlockSource for BlockMaps {
         self.0.get(&key.object)?.get(key.offset).cloned()
     }
 
-    fn block_map(&self, object: ObjectId) -> Option<Arc<BlockMap>> {
-        self.0.get(&object).cloned()
+    fn outline(&self, object: ObjectId) -> Outline {
+        Outline { block_map: self.0.get(&object).cloned(), ..Outline::default() }
     }
 }
 
