@@ -166,7 +166,7 @@ impl Segment {
     }
 
     /// Looks for what was wanted as a search would.
-    fn check(&self, fetched: Fetched, blocks: &[BlockRef], records: &[RecordRef]) -> usize {
+    pub fn check(&self, fetched: Fetched, blocks: &[BlockRef], records: &[RecordRef]) -> usize {
         let (id, found): (_, BTreeMap<_, _>) =
             (self.place.id, fetched.blocks.into_iter().collect());
         let expected = |block: BlockRef| payload(block.key(id), block.payload_bytes as usize);
