@@ -27,8 +27,10 @@ fn row_bytes(row: &Row, schema: &Schema) -> usize {
         let offsets = fragments.iter().filter_map(|fragment| fragment.offsets.as_ref());
         name.len() + offsets.map(|(_, matches)| VALUE_BYTES * matches.len()).sum::<usize>()
     });
-    // A number's text is about three times as long as its four bytes.
-    let values = VALUE_BYTES + 3 * row.logical_bytes() as usize;
+    // A number's text is about three times as long as its four bytes, but a string's is hardly longer.
+    let strings = row.document.attributes.iter().flat_map(|(_, value)| value.texts());
+    let string_bytes: usize = strings.map(str::len).sum();
+    let values = VALUE_BYTES + 3 * row.logical_bytes() as usize - 2 * string_bytes;
     values + names.map(|attribute| attribute.name.len()).chain(computed).sum::<usize>()
 }
 

@@ -25,6 +25,7 @@ pub(crate) struct SegmentView {
     pub keys: Keys,
     pub block_map: Option<Arc<BlockMap>>,
     parts: [PartView; Part::ALL.len()],
+    is_unpublished: bool,
 }
 
 pub(crate) struct PartView {
@@ -41,8 +42,9 @@ impl View {
         let mut parts =
             holdings.segments.values().flat_map(|it| Part::ALL.map(|part| it.part(part)));
         let has_parts_only_on_disk = parts.any(|part| part.tier() == Tier::Disk);
-        let mut rows = holdings.segments.values().map(|it| it.part(Part::Rows));
-        let has_rows_only_in_bucket = rows.any(|part| part.tier() == Tier::Bucket);
+        let mut published = holdings.segments.values().filter(|it| !it.is_unpublished());
+        let has_rows_only_in_bucket =
+            published.any(|it| it.part(Part::Rows).tier() == Tier::Bucket);
         Self { segments: segments.collect(), has_parts_only_on_disk, has_rows_only_in_bucket }
     }
 
@@ -60,11 +62,13 @@ impl SegmentView {
             keys: segment.keys.clone(),
             block_map: segment.block_map.clone(),
             parts: Part::ALL.map(|part| PartView::of(segment.part(part))),
+            is_unpublished: segment.is_unpublished(),
         }
     }
 
     fn shows(&self, segment: &CachedSegment) -> bool {
         Arc::ptr_eq(&self.keys, &segment.keys)
+            && self.is_unpublished == segment.is_unpublished()
             && is_same(self.block_map.as_ref(), segment.block_map.as_ref())
             && Part::ALL.into_iter().all(|part| self.part(part).shows(segment.part(part)))
     }

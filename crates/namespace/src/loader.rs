@@ -27,7 +27,7 @@ const MAX_BYTES_IN_PLACE: u64 = 2 * MAX_UNCHARGED_BYTES;
 /// Searches that wait this long for a thread lack threads.
 const CROWDED_DELAY: Duration = Duration::from_millis(2);
 /// A hybrid query has two searches. A request with more than this would take too much memory at once.
-const MAX_SIDE_BY_SIDE: usize = 4;
+pub(crate) const MAX_SIDE_BY_SIDE: usize = 4;
 /// A query waits this long for a turn at the bucket, and is then refused. Longer queues would leave it
 /// too little time for its other rounds.
 const BUCKET_PATIENCE: Duration = Duration::from_secs(2);

@@ -46,6 +46,16 @@ pub(super) struct Served {
     pub is_approximate: bool,
 }
 
+/// How `query` will have been answered, given whether its search was approximate. `None` unless it ranks by `ANN`.
+pub(super) fn served(
+    snapshot: &Snapshot,
+    query: &Query,
+) -> impl Fn(bool) -> Option<Served> + use<> {
+    let attribute = query.approximated().filter(|&it| snapshot.schema().vector(it).is_some());
+    let class = class_of(query);
+    move |is_approximate| Some(Served { attribute: attribute?, class, is_approximate })
+}
+
 /// The audit that a node is running. However it ends, the budget is charged and is free for the next.
 struct Running {
     replica: Arc<Replica>,
@@ -98,13 +108,8 @@ pub(crate) fn consider_part(
     asked: &Subquery,
     query: &Query,
 ) {
-    if let Some(attribute) = query.approximated().filter(|&it| part.schema().vector(it).is_some()) {
-        consider(
-            replica,
-            part,
-            asked,
-            Served { attribute, class: class_of(query), is_approximate: true },
-        );
+    if let Some(served) = served(part, query)(true) {
+        consider(replica, part, asked, served);
     }
 }
 

@@ -21,6 +21,7 @@ mod query;
 mod recall;
 mod shared_scan;
 mod summary;
+mod together;
 mod update;
 mod usage;
 

@@ -16,9 +16,10 @@ use super::Replica;
 use super::audit::{self, Served};
 use super::shared_scan::{is_worth_sharing, may_share};
 use super::summary::Summary;
+use super::together::Together;
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::loader::Loader;
+use crate::loader::{Loader, MAX_SIDE_BY_SIDE};
 use crate::state::{Live, State};
 use freshet_storage::errors::not_found;
 
@@ -83,7 +84,12 @@ impl Replica {
             Account::note_step();
             Ok::<_, Failure>((answer, loader))
         };
-        let answers = loader.run_each(queries, search).await?;
+        let answers = if self.may_run_together(searched, &queries) {
+            let found = self.search_together(&mut loader, searched, request, queries);
+            self.unless_collected(freshness, deadline, searched, Box::pin(found).await).await?
+        } else {
+            loader.run_each(queries, search).await?
+        };
         let cache_hit_ratio = if was_cold { 0.0 } else { loader.cache_hit_ratio() };
         Ok(QueryOutcome {
             schema: snapshot.schema().clone(),
@@ -148,8 +154,7 @@ impl Replica {
         query: Query,
     ) -> Result<(Answer, Option<Served>), Failure> {
         let _running = self.usage.begin_search();
-        let (attribute, class) = (query.approximated(), audit::class_of(&query));
-        let attribute = attribute.filter(|&it| snapshot.schema().vector(it).is_some());
+        let served = audit::served(snapshot, &query);
         let mut search = plan(&self.context, snapshot.clone(), query, Search::new).await;
         let answer = if is_worth_sharing(snapshot) && may_share() {
             let round = |search, reader| async {
@@ -166,11 +171,59 @@ impl Replica {
             };
             loader.run(Some(lane), step).await
         };
-        if matches!(answer, Err(Error::Damaged(_))) {
-            self.check_not_collected(freshness, deadline, snapshot).await?;
+        let (answer, is_approximate) =
+            self.unless_collected(freshness, deadline, snapshot, answer).await?;
+        Ok((answer, served(is_approximate)))
+    }
+
+    /// From the bucket, each of a few searches needs its own turns and windows.
+    fn may_run_together(&self, snapshot: &Snapshot, queries: &[Query]) -> bool {
+        (2..=MAX_SIDE_BY_SIDE).contains(&queries.len())
+            && !self.cache.lacks_rows()
+            && !is_worth_sharing(snapshot)
+    }
+
+    /// Answers `queries`, which are bound from `request`, as one piece of work.
+    async fn search_together(
+        self: &Arc<Self>,
+        loader: &mut Loader<'_>,
+        snapshot: &Snapshot,
+        request: &QueryRequest,
+        queries: Vec<Query>,
+    ) -> Result<Vec<Answer>, Error> {
+        let _running = self.usage.begin_search();
+        let (mut served, mut searches) = (Vec::new(), Vec::new());
+        for query in queries {
+            served.push(audit::served(snapshot, &query));
+            searches.push(plan(&self.context, snapshot.clone(), query, Search::new).await);
         }
-        let (answer, is_approximate) = answer?;
-        Ok((answer, attribute.map(|attribute| Served { attribute, class, is_approximate })))
+        let ((mut together, cost), replica) = (Together::new(searches), self.clone());
+        let step =
+            move |reader: &_| replica.usage.timed(&replica.context.host, || together.run(reader));
+        let found = loader.run(Some(lane_for(cost)), step).await?;
+        Account::note_step();
+        let audited = found.into_iter().zip(served).zip(request.0.iter());
+        let audited = audited.map(|(((answer, is_approximate), served), asked)| {
+            if let Some(served) = served(is_approximate) {
+                audit::consider(self, snapshot, asked, served);
+            }
+            answer
+        });
+        Ok(audited.collect())
+    }
+
+    /// The `outcome` of a search of `snapshot`, unless its damage is only that of having been [collected](Self::check_not_collected).
+    async fn unless_collected<T>(
+        &self,
+        freshness: &impl Freshness,
+        deadline: Instant,
+        snapshot: &Snapshot,
+        outcome: Result<T, Error>,
+    ) -> Result<T, Error> {
+        if matches!(outcome, Err(Error::Damaged(_))) {
+            Box::pin(self.check_not_collected(freshness, deadline, snapshot)).await?;
+        }
+        outcome
     }
 
     /// Another node's collector knows nothing of a request, and ours waits only so long. So what it
