@@ -188,8 +188,11 @@ impl Holdings {
         };
         let [code_bytes, detail_bytes, index_bytes, row_bytes] =
             Part::ALL.map(|it| self.bytes(it, |_| true));
+        let needed =
+            |segment: &CachedSegment| Part::needed_in_memory(|it| segment.part(it).bytes());
         Residency {
             state,
+            memory_demand_bytes: self.listed().map(needed).fold(0, u64::saturating_add),
             index_bytes: index_bytes.saturating_add(code_bytes),
             row_bytes: row_bytes.saturating_add(detail_bytes),
             memory_bytes: sum(|part| part.memory.is_some()),
@@ -225,6 +228,11 @@ impl CachedSegment {
     /// Whether it belongs in whichever tiers its namespace has a place in.
     pub(crate) fn is_wanted(&self) -> bool {
         self.placed.is_wanted(self.is_listed)
+    }
+
+    /// Whether it was [prepared](crate::NamespaceCache::prepare) here, and no new query reads it.
+    pub(crate) fn is_unpublished(&self) -> bool {
+        !self.is_wanted() && self.young_until != Instant::default()
     }
 
     pub(crate) fn state(&self) -> State {

@@ -33,6 +33,13 @@ impl Part {
         [Self::Rows, Self::Codes, Self::Detail].into_iter().find(holds).unwrap_or(Self::Index)
     }
 
+    /// How much of a segment belongs in memory for its queries to be fast, given the `bytes` of each part.
+    /// If it has detail, the block cache does for its index, of which queries read a few blocks.
+    pub fn needed_in_memory(bytes: impl Fn(Self) -> u64) -> u64 {
+        let second = if bytes(Self::Detail) > 0 { Self::Detail } else { Self::Index };
+        bytes(Self::Codes).saturating_add(bytes(second))
+    }
+
     pub(crate) fn label(self) -> &'static str {
         match self {
             Self::Codes => "codes",

@@ -42,6 +42,8 @@ pub struct Residency {
     pub index_bytes: u64,
     /// The size of their other parts: the rows, and the detail.
     pub row_bytes: u64,
+    /// How much of both [belongs in memory](crate::Part::needed_in_memory).
+    pub memory_demand_bytes: u64,
     /// The whole parts that are in memory.
     pub memory_bytes: u64,
     /// The parts that are on disk.
@@ -70,7 +72,7 @@ pub struct TierLoad {
     pub capacity_bytes: u64,
     /// What it holds. Idle namespaces keep it full, so this says little about room.
     pub used_bytes: u64,
-    /// What the namespaces in use need there to be fast: their indexes in memory, and all on disk.
+    /// What the namespaces in use need there to be fast: what searches scan in memory, and all on disk.
     pub demand_bytes: u64,
 }
 
@@ -96,13 +98,15 @@ impl Load {
 
     /// Counts one more namespace as in use.
     pub fn add(&mut self, namespace: &Residency) {
-        self.memory.demand_bytes = self.memory.demand_bytes.saturating_add(namespace.index_bytes);
+        self.memory.demand_bytes =
+            self.memory.demand_bytes.saturating_add(namespace.memory_demand_bytes);
         self.disk.demand_bytes = self.disk.demand_bytes.saturating_add(namespace.bytes());
     }
 
     /// The reverse.
     pub fn remove(&mut self, namespace: &Residency) {
-        self.memory.demand_bytes = self.memory.demand_bytes.saturating_sub(namespace.index_bytes);
+        self.memory.demand_bytes =
+            self.memory.demand_bytes.saturating_sub(namespace.memory_demand_bytes);
         self.disk.demand_bytes = self.disk.demand_bytes.saturating_sub(namespace.bytes());
     }
 }

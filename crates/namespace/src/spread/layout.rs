@@ -1,8 +1,9 @@
 //! Which node holds each segment of a spread namespace, and how much a node can hold.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use freshet_cache::{Load, State};
+use freshet_cache::{Load, Part, State};
 use freshet_cluster::Incarnation;
 use freshet_format::ObjectId;
 use freshet_host::Instant;
@@ -103,7 +104,7 @@ impl Placement {
 /// The most of one namespace that a node can serve warm.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Capacity {
-    /// Indexes must be in memory.
+    /// For what [belongs in memory](Part::needed_in_memory).
     pub index_bytes: u64,
     /// Rows may be on its disk.
     pub bytes: u64,
@@ -119,7 +120,14 @@ impl Capacity {
     /// The share of it that a segment takes, by whichever measure is tightest.
     pub(crate) fn share(self, info: &SegmentInfo) -> f64 {
         let of = |amount: u64, capacity: u64| amount as f64 / capacity.max(1) as f64;
-        of(info.bytes.saturating_sub(info.index_offset), self.index_bytes)
+        let length = |range: Range<u64>| range.end.saturating_sub(range.start);
+        let needed_bytes = Part::needed_in_memory(|part| match part {
+            Part::Codes => length(info.code_part()),
+            Part::Detail => length(info.detail_part()),
+            Part::Index => length(info.code_part().end..info.bytes),
+            Part::Rows => length(info.row_part()),
+        });
+        of(needed_bytes, self.index_bytes)
             .max(of(info.bytes, self.bytes))
             .max(of(info.rows.into(), CAPACITY_ROWS))
     }
