@@ -40,7 +40,9 @@ const MAX_DISK_QUEUEING: Duration = Duration::from_millis(500);
 /// A dry run only saves time, which it no longer does after this long.
 const DRY_RUN_PATIENCE: Duration = Duration::from_secs(1);
 /// An audit wants thousands of rows. Sent at once, they would be ahead of every query in the drive.
-const UNHURRIED_BATCH: usize = 16;
+const UNHURRIED_RECORDS: usize = 16;
+/// Whole blocks of rows are sixty times as large, and the drive takes a query's time over this many.
+const UNHURRIED_BLOCKS: usize = 2;
 
 /// How often one read follows a segment to a new key.
 const MAX_NEWER_COPIES: usize = 4;
@@ -83,8 +85,8 @@ pub(crate) async fn fetch_cached(
     records: &[(ObjectId, RecordRef)],
 ) -> Result<Fetched, FetchError> {
     let mut fetched = Fetched::default();
-    let of_blocks = blocks.chunks(UNHURRIED_BATCH).map(|blocks| (blocks, &[][..]));
-    let of_records = records.chunks(UNHURRIED_BATCH).map(|records| (&[][..], records));
+    let of_blocks = blocks.chunks(UNHURRIED_BLOCKS).map(|blocks| (blocks, &[][..]));
+    let of_records = records.chunks(UNHURRIED_RECORDS).map(|records| (&[][..], records));
     let batches: Vec<_> = of_blocks.chain(of_records).collect();
     for (blocks, records) in batches {
         let groups = locate(entry, blocks, records, &mut fetched.blocks);
