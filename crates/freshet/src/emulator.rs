@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use freshet_emulator::{Config, Emulator, Latency, SECRET_VARIABLE};
+use freshet_emulator::{Config, Emulator, Gateway, Latency, SECRET_VARIABLE};
+use http::uri::Authority;
 
 /// The flags of `freshet emulator`.
 #[derive(clap::Args)]
@@ -26,13 +27,19 @@ pub struct Arguments {
     /// Answer without waiting for the disk. Objects may then be lost when the emulator ends.
     #[arg(long, env = "FRESHET_DISPOSABLE")]
     disposable: bool,
+    /// Hold nothing, and spread the objects over these emulators, with commas between. Every such
+    /// gateway to one bucket must name them in the same order.
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["data", "latency", "disposable"])]
+    spread_over: Vec<Authority>,
 }
 
 /// Requests mostly wait, so more threads would only spend the nodes' cores on waking each other.
 const THREADS: usize = 4;
 
 /// Serves until killed. There is no orderly stop: all that was acknowledged is on disk already.
-pub fn run(Arguments { listen, data, latency, disposable }: Arguments) -> anyhow::Result<()> {
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { listen, data, latency, disposable, spread_over } = arguments;
     crate::process::keep_new_files_private();
     // There is no flag for it, since other users of a machine can see flags.
     let secret = std::env::var_os(SECRET_VARIABLE).map(|it| it.to_string_lossy().into_owned());
@@ -42,6 +49,11 @@ pub fn run(Arguments { listen, data, latency, disposable }: Arguments) -> anyhow
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.block_on(async {
+        if !spread_over.is_empty() {
+            let gateway = Gateway::start(listen, spread_over)?;
+            println!("listening on {}", gateway.url());
+            return std::future::pending().await;
+        }
         let config = Config { listen, data, latency, secret, is_durable: !disposable };
         let emulator = Emulator::start(config).await?;
         println!("listening on {}", emulator.url());

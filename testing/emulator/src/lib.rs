@@ -23,8 +23,10 @@ mod bodies;
 mod call;
 mod control;
 mod faults;
+mod gateway;
 mod google;
 mod links;
+mod listener;
 mod operations;
 mod quirks;
 mod rate_limit;
@@ -35,6 +37,7 @@ mod uploads;
 
 pub use access::SECRET_VARIABLE;
 pub use faults::{Defect, EVERYONE, Faults, Latency, Profile};
+pub use gateway::Gateway;
 pub use quirks::Quirk;
 pub use rate_limit::{RateLimit, Turns};
 pub use server::{Config, Emulator};

@@ -1,35 +1,28 @@
-//! The listener: it names each request's client, and hands the request to S3 or to the controls.
+//! The server: it names each request's client, and hands the request to S3 or to the controls.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use http::header::AUTHORIZATION;
 use http::{Request, Response};
 use hyper::body::Incoming;
-use hyper_util::rt::TokioIo;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, s3_error};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::task::JoinHandle;
 
 use crate::access::Access;
 use crate::call::{Client, Shared};
 use crate::control;
 use crate::faults::{Faults, Latency};
 use crate::google;
+use crate::listener::{ACCEPT_PAUSE, accept, bind};
 use crate::operations::Operations;
 use crate::quirks::HANG_UP_HEADER;
 use crate::stats::Stats;
 use crate::store::Store;
-
-/// At 150 ms a request, clients open thousands of connections in a burst.
-const LISTEN_BACKLOG: u32 = 8192;
-/// The pause after a failed accept, which usually means that file descriptors ran out.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 
 /// How to start an emulator.
 #[derive(Clone, Debug)]
@@ -83,10 +76,11 @@ impl Emulator {
             started: tokio::time::Instant::now(),
             turns: Default::default(),
         });
-        let listener = bind(listen).with_context(|| format!("listening on {listen}"))?;
+        let listener = bind(listen)?;
         let address = listener.local_addr()?;
         let access = Access { secret, listens_on_loopback: listen.ip().is_loopback() };
-        let accepting = tokio::spawn(accept(listener, Arc::new(Site::new(&shared, access))));
+        let site = Arc::new(Site::new(&shared, access));
+        let accepting = tokio::spawn(accept(listener, move |it| route(Arc::clone(&site), it)));
         Ok(Self { address, shared, accepting })
     }
 
@@ -123,13 +117,6 @@ impl Drop for Emulator {
     }
 }
 
-fn bind(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
-
 /// What all connections share.
 struct Site {
     shared: Arc<Shared>,
@@ -150,30 +137,7 @@ impl Site {
     }
 }
 
-async fn accept(listener: TcpListener, site: Arc<Site>) {
-    let mut connections = JoinSet::new();
-    loop {
-        match listener.accept().await {
-            Ok((stream, _)) => drop(connections.spawn(converse(stream, Arc::clone(&site)))),
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_PAUSE).await;
-            }
-        }
-        while connections.try_join_next().is_some() {}
-    }
-}
-
-async fn converse(stream: TcpStream, site: Arc<Site>) {
-    let _ = stream.set_nodelay(true);
-    let service = hyper::service::service_fn(|request| route(&site, request));
-    // An error here is a client that hung up, or a reply dropped on purpose.
-    let _ = hyper::server::conn::http1::Builder::new()
-        .serve_connection(TokioIo::new(stream), service)
-        .await;
-}
-
-async fn route(site: &Site, mut request: Request<Incoming>) -> io::Result<Response<Body>> {
+async fn route(site: Arc<Site>, mut request: Request<Incoming>) -> io::Result<Response<Body>> {
     let refuse = |error: s3s::S3Error| error.to_http_response().map_err(io::Error::other);
     if site.access.is_from_web_page(request.headers()) {
         return refuse(s3_error!(AccessDenied, "web pages and foreign host names are refused"));
