@@ -96,11 +96,12 @@ pub async fn play(session: &mut Session, shape: Shape) -> Result<()> {
     };
     let target = session.populate().await?;
     let in_use = shape.in_use(plan.namespaces);
-    warm(session, &target, in_use).await?;
-    let stored_bytes = match &cluster {
-        Some(cluster) => Some(cluster.objects("").await?.values().sum()),
-        None => None,
-    };
+    // Any other cluster gets only `--warm-up`, so that shards which start together stay in step.
+    let mut stored_bytes = None;
+    if let Some(cluster) = &cluster {
+        warm(session, cluster, &target, in_use).await?;
+        stored_bytes = Some(cluster.objects("").await?.values().sum());
+    }
     let streams = traffic(&plan, in_use);
     let measured = session.measure_during("steady", &target, streams, async { Ok(()) }).await?;
     sum_up(measured, &target, stored_bytes);
@@ -129,21 +130,19 @@ async fn cap_memory(session: &mut Session, cluster: &LocalCluster) -> Result<Pag
 }
 
 /// Waits for the last merges, and then offers queries until they need nothing from the bucket.
-async fn warm(session: &mut Session, target: &Arc<Target>, in_use: usize) -> Result<()> {
+async fn warm(
+    session: &mut Session,
+    cluster: &LocalCluster,
+    target: &Arc<Target>,
+    in_use: usize,
+) -> Result<()> {
     let plan = session.plan;
     let mut streams = queries(&plan, ["queries", "hybrid"], plan.query_rate / 2.0, 0..in_use);
     // The least busy might otherwise get their first query during the run.
     let once_each = Popularity::once_each(Vec::from_iter(0..in_use));
     streams.push(plan.queries("once each", plan.query_rate / 20.0, once_each));
-    let cluster = session.cluster().ok();
-    let warmed = async {
-        let Some(cluster) = cluster else {
-            tokio::time::sleep(MAX_WARMING).await;
-            return Ok(true);
-        };
-        let activity = async || Ok(cluster.stats().await?.all.of(KeyKind::Segments).requests());
-        await_steady(activity, MERGES_ARE_OVER, MAX_MERGING).await
-    };
+    let activity = async || Ok(cluster.stats().await?.all.of(KeyKind::Segments).requests());
+    let warmed = await_steady(activity, MERGES_ARE_OVER, MAX_MERGING);
     let seconds = (in_use as f64 / (plan.query_rate / 20.0)).min(MAX_WARMING.as_secs_f64());
     session.plan = Plan { seconds, warm_up_seconds: 0.0, recall_samples: 0, ..plan };
     let warming = session.measure_during("warming", target, streams, warmed).await?;
