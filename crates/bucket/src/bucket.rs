@@ -248,6 +248,11 @@ impl Bucket {
         Ok(Self { store: self.store.encrypting(key).ok_or_else(refusal)?, ..self.clone() })
     }
 
+    /// See [`Store::is_nearly_full`].
+    pub fn is_nearly_full(&self) -> bool {
+        self.store.is_nearly_full()
+    }
+
     /// See [`Store::location`].
     pub fn location(&self) -> String {
         self.store.location()

@@ -146,6 +146,10 @@ pub trait Store: Send + Sync + 'static {
     fn keys_per_deletion(&self) -> usize {
         KEYS_PER_REQUEST
     }
+    /// Whether the room that is left should go to deletions and upkeep, and not to new rows.
+    fn is_nearly_full(&self) -> bool {
+        false
+    }
     /// Whether [`copy`](Self::copy) passes the bytes through this process, a part at a time.
     fn relays_copies(&self) -> bool {
         false

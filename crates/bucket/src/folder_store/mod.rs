@@ -8,6 +8,7 @@
 #![allow(clippy::disallowed_methods, reason = "real files are never used under simulation")]
 
 mod layout;
+mod room;
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
@@ -24,6 +25,7 @@ use md5::{Digest, Md5};
 use tempfile::NamedTempFile;
 
 use self::layout::Layout;
+use self::room::Room;
 use crate::{Listed, Object, Precondition, Store, StoreError, Tag};
 
 const PARTIAL_SUFFIX: &str = ".partial";
@@ -288,6 +290,10 @@ impl Store for FolderStore {
         KEYS_PER_DELETION
     }
 
+    fn is_nearly_full(&self) -> bool {
+        Room::around(&self.root).is_in_reserve()
+    }
+
     async fn get(
         &self,
         key: &str,
@@ -298,8 +304,14 @@ impl Store for FolderStore {
     }
 
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {
-        let path = self.path(key);
-        self.run(move |root| write(root, &path, &body, &when)).await?.ok_or(StoreError::Refused)
+        let (path, keeps_room) = (self.path(key), self.layout == Layout::Cluster);
+        let written = self.run(move |root| {
+            if keeps_room {
+                Room::around(root).check(body.len() as u64)?;
+            }
+            write(root, &path, &body, &when)
+        });
+        written.await?.ok_or(StoreError::Refused)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

@@ -1,7 +1,7 @@
 //! `freshet serve`: a node and an indexer in one process, on a folder or a bucket.
 //!
 //! They join as two ordinary members, so further ones can join at any time. Until then the node is its own
-//! sponsor, so a warm query waits for nobody. The lock on its cache folder shows a later process that both
+//! sponsor, so a warm query waits for nobody. A lock in `--data` shows a later process that both
 //! have ended, even after a loss of power.
 
 use std::io::Write;
@@ -68,7 +68,8 @@ pub fn run_combined(arguments: ServeArguments) -> Result<()> {
     }
     let node = Arc::new(node);
     node.clone().member.run(node.task_threads(), node.drain_limit, async move |stop| {
-        let sponsors = SponsorSettings { vouches_when_alone: true, ..node.sponsor_settings() };
+        let sponsors = node.member.sponsors.settings(Some(&data));
+        let sponsors = SponsorSettings { vouches_when_alone: true, ..sponsors };
         let start = async {
             if has_own_store {
                 follow_move(&node.member.bucket).await?;

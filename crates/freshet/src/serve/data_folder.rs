@@ -29,7 +29,7 @@ impl DataFolder {
         Ok(self.path.join("store").to_str().context("its path is not UTF-8")?.to_owned())
     }
 
-    /// The node's cache, and its evidence that earlier processes have ended.
+    /// The node's cache.
     pub(super) fn node(&self) -> PathBuf {
         self.path.join("cache")
     }

@@ -149,7 +149,8 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         arguments.task_threads(),
         arguments.drain_limit,
         async move |stop| {
-            if let Some(started) = stop.or(arguments.start(arguments.sponsor_settings())).await? {
+            let sponsors = arguments.member.sponsors.settings(arguments.cache_dir.as_deref());
+            if let Some(started) = stop.or(arguments.start(sponsors)).await? {
                 arguments.serve(started, &stop).await;
             }
             Ok(())
@@ -175,10 +176,6 @@ impl NodeArguments {
     }
 
     /// Call it once, since it locks the cache folder.
-    pub(super) fn sponsor_settings(&self) -> SponsorSettings {
-        self.member.sponsors.settings(self.cache_dir.as_deref())
-    }
-
     pub(super) async fn start(&self, sponsors: SponsorSettings) -> Result<(Server, Node, Cache)> {
         let memory_bytes = self.memory_bytes();
         check_size(memory_bytes)?;

@@ -51,9 +51,9 @@ fn refuse_lease(_: &str) -> Result<Infallible, &'static str> {
 }
 
 impl SponsorArguments {
-    pub(super) fn settings(&self, cache_folder: Option<&Path>) -> SponsorSettings {
-        let evidence =
-            LocalEvidence::gather(cache_folder, self.exclusive_name, self.presume_dead_after);
+    /// A lock in `folder` tells later processes of this one's end.
+    pub(super) fn settings(&self, folder: Option<&Path>) -> SponsorSettings {
+        let evidence = LocalEvidence::gather(folder, self.exclusive_name, self.presume_dead_after);
         let evidence = Arc::new(evidence);
         // The folder's lock must last until the process has exited.
         std::mem::forget(evidence.clone());

@@ -21,9 +21,20 @@ struct Running {
 
 /// It runs in `folder`, and logs there.
 fn command(folder: &Path, arguments: &str) -> Command {
+    with_arguments(Command::new(BINARY), folder, arguments)
+}
+
+/// The same on a new drive of 40 MiB at `drive`, which only it can see.
+fn command_on_small_drive(folder: &Path, arguments: &str) -> Command {
+    let script = r#"mkdir drive && mount -t tmpfs -o size=40m small drive && exec "$0" "$@""#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script, BINARY]);
+    with_arguments(command, folder, arguments)
+}
+
+fn with_arguments(mut command: Command, folder: &Path, arguments: &str) -> Command {
     std::fs::create_dir_all(folder.join("logs")).unwrap();
     let log = std::fs::File::options().append(true).create(true).open(folder.join("logs/all.log"));
-    let mut command = Command::new(BINARY);
     command.current_dir(folder).args(arguments.split(' '));
     command.args(["--listen=127.0.0.1:0", "--threads=2"]).env_clear();
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log.unwrap()).kill_on_drop(true);
@@ -129,6 +140,59 @@ async fn a_folder_is_for_one_server_at_a_time_and_can_be_moved() {
     let server = serve(folder, "new").await;
     assert_eq!([server.ids("Cases").await, server.ids("cases").await], [[1], [2]]);
     server.stop().await;
+}
+
+#[tokio::test]
+#[ignore = "needs `unshare`, and the right to use it"]
+async fn a_drive_that_rows_have_filled_can_be_emptied_through_the_api() {
+    let folder = Folder::new();
+    let (folder, key_file) = (folder.0.path(), folder.0.path().join("key"));
+    std::fs::write(&key_file, "a-key-that-is-long-enough-to-be-accepted").unwrap();
+    let mut command = command_on_small_drive(folder, "serve --data drive/data --grace 1s");
+    command.env("FRESHET_ADMIN_KEY", std::fs::read_to_string(&key_file).unwrap());
+    let server = start(&mut command, "ready at ", &key_file).await;
+    server.write("kept", 1).await;
+    server.write("kept", 2).await;
+    let noise = || hex::encode(Vec::from_iter((0..8_000).map(|_| rand::random::<u8>())));
+    let schema = json!({"noise": {"type": "string", "filterable": false}});
+    let fill = async |writer: u64| {
+        for id in (writer..).step_by(16) {
+            let batch = json!({"schema": schema, "upsert_rows": [{"id": id, "noise": noise()}]});
+            let reply = server.client.write("large", &batch).await.unwrap();
+            if reply.status != 200 {
+                return reply;
+            }
+        }
+        unreachable!()
+    };
+    for refusal in join_all((0..16).map(fill)).await {
+        assert_eq!(refusal.status, 429, "{refusal:?}");
+        assert!(String::from_utf8_lossy(&refusal.body).contains("nearly full"), "{refusal:?}");
+    }
+
+    server.client.write("kept", &json!({"deletes": [2]})).await.unwrap().ok().unwrap();
+    assert_eq!(server.ids("kept").await, [1]);
+    server.client.delete("large").await.unwrap().ok().unwrap();
+    assert_eq!(server.client.metadata("large").await.unwrap().status, 404);
+}
+
+#[tokio::test]
+#[ignore = "needs `unshare`, and the right to use it"]
+async fn it_comes_back_in_a_new_container_that_has_lost_its_cache() {
+    let folder = Folder::new();
+    let folder = folder.0.path();
+    for id in 1..=2 {
+        let mut container = Command::new("unshare");
+        container.args(["--map-root-user", "--pid", "--mount-proc", "--kill-child", BINARY]);
+        let arguments = format!("serve --data data --cache-dir cache-{id} --cache-disk 64MiB");
+        let mut container = with_arguments(container, folder, &arguments);
+        let mut server = start(&mut container, "ready at ", &folder.join("data/api-key")).await;
+        server.write("cases", id).await;
+        assert_eq!(server.ids("cases").await, Vec::from_iter(1..=id));
+        server.child.kill().await.unwrap();
+        let is_free = || std::fs::File::open(folder.join("data/lock")).unwrap().try_lock().is_ok();
+        until_true("it has ended", async || is_free()).await;
+    }
 }
 
 #[tokio::test]

@@ -27,6 +27,7 @@ use crate::{identity, listing};
 const VALUE_BYTES: usize = 12;
 /// For a held body. The router then tries again, by when a silent holder may have been evicted.
 const TIME_TO_COLLECT: Duration = Duration::from_secs(15);
+const RETRY_WHEN_FULL_AFTER: Duration = Duration::from_secs(5);
 
 impl Owner {
     pub(super) async fn write(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
@@ -212,19 +213,24 @@ impl Owner {
         Ok((api::Write::Copy(request), parsed))
     }
 
-    /// The refusal, if `write` would take its key further past a limit on namespaces. Writes that are
+    /// The refusal, if `write` would take the store or its key further past a limit. Writes that are
     /// under way are not counted, so several at once can overshoot.
     async fn check_quotas(
         &self,
         work: &Work<'_>,
         write: &api::Write,
     ) -> Result<Option<Error>, Failure> {
-        let Some(grant) = &work.request.grant else { return Ok(None) };
-        let Quotas { max_namespaces, max_namespace_bytes, .. } = grant.quotas;
         let (may_add, creates) = match write {
             api::Write::Batch(batch) => (batch.may_add(), batch.creates()),
             api::Write::Copy(_) => (true, true),
         };
+        if may_add && self.namespaces.context().bucket.is_nearly_full() {
+            let reason = "the server's drive is nearly full: make room, or delete a namespace";
+            let retry_after = RETRY_WHEN_FULL_AFTER;
+            return Ok(Some(Error::Overloaded { reason: reason.into(), retry_after }));
+        }
+        let Some(grant) = &work.request.grant else { return Ok(None) };
+        let Quotas { max_namespaces, max_namespace_bytes, .. } = grant.quotas;
         let max_namespaces = max_namespaces.filter(|_| creates);
         let max_namespace_bytes = max_namespace_bytes.filter(|_| may_add);
         if max_namespaces.is_none() && max_namespace_bytes.is_none() {

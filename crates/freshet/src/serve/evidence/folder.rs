@@ -1,4 +1,4 @@
-//! A locked file in the cache folder, which lists the processes that have held it.
+//! A locked file in the cache or data folder, which lists the processes that have held it.
 //!
 //! A process keeps the lock until it exits, so whoever gets it knows that all those listed have ended.
 //! Each has a token of its own. One token for the folder would be shared by all machines made from an

@@ -21,7 +21,7 @@ struct Place {
     boot: Option<String>,
     process: Option<Process>,
     hardware: Option<String>,
-    /// Its token in its cache folder.
+    /// Its token in its folder.
     folder: Option<u64>,
     /// Keeps the places of two processes apart, however little else is known of them.
     nonce: Option<u64>,
@@ -37,14 +37,14 @@ pub(super) struct LocalEvidence {
 }
 
 impl LocalEvidence {
-    /// Locks `cache_folder` until this is dropped. If that fails, there is only less evidence.
+    /// Locks `folder` until this is dropped. If that fails, there is only less evidence.
     pub(super) fn gather(
-        cache_folder: Option<&Path>,
+        folder: Option<&Path>,
         has_exclusive_name: bool,
         presume_dead_after: Option<Duration>,
     ) -> Self {
-        let warn = |error: &_| tracing::warn!(%error, "cannot lock the cache folder");
-        let folder = cache_folder.and_then(|path| Folder::lock(path).inspect_err(warn).ok());
+        let warn = |error: &_| tracing::warn!(%error, "cannot lock its folder");
+        let folder = folder.and_then(|path| Folder::lock(path).inspect_err(warn).ok());
         let own = Place {
             boot: kernel::boot_id(),
             process: Process::own(),
