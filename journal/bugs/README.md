@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 693: 3 open, 1 partly fixed, 27 limit, 648 fixed, 11 withdrawn, 3 refuted.
+There are 695: 3 open, 1 partly fixed, 27 limit, 650 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -318,6 +318,7 @@ There are 693: 3 open, 1 partly fixed, 27 limit, 648 fixed, 11 withdrawn, 3 refu
 | [zero_query_ends_after_one_page](zero_query_ends_after_one_page.md) | fixed | wrong answer | A cursor ended after one page for a query of zeros |
 | [backup_gets_clusters_token](backup_gets_clusters_token.md) | fixed | security | The cluster's session token went to the backups' store |
 | [branch_leaves_its_key](branch_leaves_its_key.md) | fixed | security | A branch could ask to do without its source's key |
+| [branch_names_foreign_parent](branch_names_foreign_parent.md) | fixed | security | A branch that was made across tenants showed its source's name, or that tenant's id |
 | [canary_has_another_key_version](canary_has_another_key_version.md) | fixed | security | A revocation was missed after a key's rotation |
 | [copy_drops_attributes_without_right](copy_drops_attributes_without_right.md) | fixed | security | A key that may not delete dropped attributes by a copy |
 | [copy_drops_vector_of_same_name](copy_drops_vector_of_same_name.md) | fixed | security | A key that may not delete replaced a vector by a copy |
@@ -535,6 +536,7 @@ There are 693: 3 open, 1 partly fixed, 27 limit, 648 fixed, 11 withdrawn, 3 refu
 | [revoked_hold_fails_prefix_search](revoked_hold_fails_prefix_search.md) | fixed | lost service | A hold that could not be read failed every query by its prefix |
 | [revoked_key_keeps_connections](revoked_key_keeps_connections.md) | fixed | lost service | A revoked key's clients kept its tenant's connections |
 | [roster_reads_keep_store_saturated](roster_reads_keep_store_saturated.md) | fixed | lost service | Reads of the roster kept a slow store saturated |
+| [rotation_closes_shared_prefix](rotation_closes_shared_prefix.md) | fixed | lost service | Rotating a key that allowed overlaps closed its prefix to the others who shared it |
 | [router_zone_is_no_sponsor](router_zone_is_no_sponsor.md) | fixed | lost service | A zone of routers gave no sponsor |
 | [seal_before_repair](seal_before_repair.md) | fixed | lost service | The loss of an unacknowledged entry's only key, amid a takeover, made its namespace answer 500 |
 | [second_bucket_failure](second_bucket_failure.md) | fixed | lost service | A node that lost the bucket a second time kept its namespaces, and nobody served them |

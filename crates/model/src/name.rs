@@ -44,6 +44,12 @@ impl TenantId {
         }
     }
 
+    /// The reverse, for a prefix or a cursor, which need not be a valid name. Unlike [`Name::within`], it keeps
+    /// even a text that has an id within `tenant`.
+    pub fn join(tenant: Option<Self>, text: &str) -> String {
+        [tenant.as_ref().map_or("", Self::prefix), text].concat()
+    }
+
     /// Refuses a `prefix` that has only part of an id, and so stands for many tenants.
     pub fn check_whole(prefix: &str) -> Result<(), Error> {
         if prefix.starts_with('@') && Self::split(prefix).0.is_none() {

@@ -53,8 +53,10 @@ impl Authorized {
             tenant: self.tenant(),
             api_key: self.grant.id,
             grant: (operation.is_write()
-                || matches!(operation, Operation::UpdateSchema | Operation::UpdateMetadata)
-                || operation == Operation::Metadata && self.grant.tenant_id.is_some())
+                || matches!(
+                    operation,
+                    Operation::UpdateSchema | Operation::UpdateMetadata | Operation::Metadata
+                ))
             .then(|| self.grant.clone()),
             billed_key: operation.is_write().then(|| BilledKey::of(&self.grant)),
             idempotency_key: identity::idempotency_key(&head.headers),

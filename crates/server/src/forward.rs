@@ -27,7 +27,7 @@ pub(crate) struct Request {
     #[serde(skip)]
     pub(crate) api_key: Option<KeyId>,
     /// For a request whose body may ask for more: the source of a copy, or the end of `read_only`.
-    /// Also for a tenant's request whose reply may name another namespace.
+    /// Also for one whose reply may name another namespace.
     pub(crate) grant: Option<Arc<Grant>>,
     /// Set for a write. A router of an earlier build leaves it out, and counts the bytes itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -124,8 +124,8 @@ impl Request {
 
     /// The reply that gives its client this `metadata`.
     pub(crate) fn render_metadata(&self, mut metadata: Metadata) -> Vec<u8> {
-        if let (Some(grant), Some(branching)) = (&self.grant, &mut metadata.properties.branching) {
-            branching.parent = grant.show(&branching.parent);
+        if let Some(grant) = &self.grant {
+            grant.show_parent(&mut metadata.properties);
         }
         freshet_api::render_metadata(&metadata)
     }

@@ -50,9 +50,7 @@ pub(crate) async fn answer(
     if with_deleted && namespaces.context().may_keep_deleted().await? {
         overviews.iter_mut().flatten().for_each(|overview| overview.purged_at = None);
     }
-    for branching in overviews.iter_mut().flatten().flat_map(|it| &mut it.properties.branching) {
-        branching.parent = grant.show(&branching.parent);
-    }
+    overviews.iter_mut().flatten().for_each(|it| grant.show_parent(&mut it.properties));
     Ok(Reply::ok(api::render_overviews(&shown(grant, page), &overviews)))
 }
 
@@ -107,8 +105,7 @@ async fn find(
     request: &ListRequest,
     with_deleted: bool,
 ) -> Result<NamePage, Error> {
-    let full =
-        |text: &str| format!("{}{text}", grant.tenant_id.as_ref().map_or("", TenantId::prefix));
+    let full = |text: &str| TenantId::join(grant.tenant_id, text);
     let (prefix, after) = (full(&request.prefix), request.after.as_deref().map(full));
     let after = after.as_deref();
     let is_passed =

@@ -272,3 +272,35 @@ async fn the_audit_log_has_the_tenant_and_full_names_also_of_a_refusal() {
         assert!(line.await.contains(&format!(r#""tenant":"{id}""#)));
     }
 }
+
+#[tokio::test]
+async fn a_branch_names_its_parent_only_to_a_key_that_reaches_that() {
+    let tenants = Tenants::start().await;
+    let (acme, rival) = (Tenant::add(&tenants, "acme").await, Tenant::add(&tenants, "rival").await);
+    let desk = tenants.client(0, &tenants.mint("desk --access write --all-namespaces").await);
+    let plain = tenants.mint("app --access write --prefix gift").await;
+    rival.put("merger", 9).await;
+    let source = format!("@{}.merger", rival.id);
+    let branch = json!({"branch_from_namespace": source}).to_string();
+    for name in [format!("@{}.gift", acme.id), "gift".into()] {
+        send(&desk, "POST", &format!("/v2/namespaces/{name}"), &branch).await.ok().unwrap();
+        let metadata = send(&desk, "GET", &format!("/v1/namespaces/{name}/metadata"), "").await;
+        assert_eq!(metadata.ok().unwrap()["branching"]["parent"], source);
+    }
+    // One of the two nodes forwards each request.
+    for (node, key) in [(0, &acme.key), (1, &acme.key), (0, &plain), (1, &plain)] {
+        for (method, path, body) in [
+            ("GET", "/v1/namespaces/gift/metadata", ""),
+            ("PATCH", "/v1/namespaces/gift/metadata", r#"{"pinning": null}"#),
+            ("GET", "/v1/namespaces?include=usage", ""),
+        ] {
+            let reply = send(&tenants.client(node, key), method, path, body).await.ok().unwrap();
+            let text = reply.to_string();
+            assert!(text.contains("row_count"), "{method} {path}: {text}");
+            assert!(
+                !text.contains("merger") && !text.contains(&rival.id),
+                "{method} {path}: {text}"
+            );
+        }
+    }
+}

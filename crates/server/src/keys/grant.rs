@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use freshet_governor::Tenant;
-use freshet_model::{Error, Name, TenantId};
+use freshet_model::{Branching, Error, Name, Properties, TenantId};
 use http::{HeaderMap, HeaderName};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize, Serializer};
@@ -61,7 +61,7 @@ impl Scope {
     /// The same among the namespaces of `tenant`, which are all meant if nothing was said.
     pub fn within(self, tenant: TenantId) -> Result<Self, KeyError> {
         let full = |prefix: &String| match TenantId::split(prefix) {
-            (None, plain) if !plain.is_empty() => Ok(format!("{}{plain}", tenant.prefix())),
+            (None, plain) if !plain.is_empty() => Ok(TenantId::join(Some(tenant), plain)),
             _ => Err(KeyError("a prefix cannot be empty, or have a tenant's id".into())),
         };
         match self {
@@ -235,6 +235,13 @@ impl Grant {
     /// What its replies call the namespace that has this full `name`.
     pub(crate) fn show(&self, name: &Name) -> Name {
         if self.tenant_id.is_some() { name.plain() } else { name.clone() }
+    }
+
+    /// Makes `properties` fit for its replies. A key to all namespaces may have made a branch from one that this
+    /// key does not reach, whose name must not show.
+    pub(crate) fn show_parent(&self, properties: &mut Properties) {
+        let reached = properties.branching.take().filter(|it| self.covers(&it.parent));
+        properties.branching = reached.map(|it| Branching { parent: self.show(&it.parent), ..it });
     }
 
     /// Whether it reaches the namespace that has this full `name`.

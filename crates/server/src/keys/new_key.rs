@@ -116,7 +116,8 @@ impl Directory {
         grant.inherits = names.filter(|name| **name != grant.name).cloned().collect();
         grant.inherits.sort();
         grant.inherits.dedup();
-        Ok(grant)
+        // One entry that does not allow overlaps would close the customer's prefix to those who share it.
+        Ok(grant.allowing_overlap(known.iter().all(|it| it.allow_overlap)))
     }
 
     fn named(&self, name: &str) -> Vec<&Grant> {

@@ -149,3 +149,20 @@ fn no_gap_in_a_tenants_entry_gives_it_another_tenants_names_though_it_has_no_che
         assert!(Grant::new("acme", Access::Read, prefixes(&mixed)).is_err());
     }
 }
+
+#[test]
+fn a_further_key_allows_overlaps_just_if_all_its_customers_keys_do() {
+    let entry = |name, prefix| {
+        Grant::new(name, Access::Write, prefixes(&[prefix])).unwrap().entry_for(name)
+    };
+    let mut file = File { text: entry("outer", "a-") + &entry("mixed", "b-"), made: 0 };
+    file.add("labs", prefixes(&["a-b-"]), Owner::SharedSpace).unwrap();
+    file.add("labs", prefixes(&["a-b-"]), Owner::ByName).unwrap();
+    file.revoke(1);
+    let keys = Keys::new(None, None).unwrap();
+    assert!(keys.load(&file.text).is_empty());
+    assert!(grant(&keys, "Bearer outer").unwrap().covers(&Name::new("a-b-1").unwrap()));
+
+    file.add("mixed", prefixes(&["b-"]), Owner::SharedSpace).unwrap();
+    assert!(!file.add("mixed", prefixes(&["b-"]), Owner::ByName).unwrap().allow_overlap);
+}
