@@ -139,7 +139,6 @@ def test_an_invalid_query_names_its_fault(small, body, saying):
 @pytest.mark.parametrize(
     "body, feature",
     [
-        ({"rank_by": ["vector", "ANN", ["Embed", "text"]]}, "Embed"),
         ({"rank_by": ["vector", "SparseKNN", {"a": 1}]}, "SparseKNN"),
     ],
 )

@@ -8,7 +8,7 @@ use freshet_model::Error;
 use crate::fixture::json;
 
 /// Known to the parser only so that it can name them when it refuses.
-const NOT_BUILT: &str = "embed sparse_knn";
+const NOT_BUILT: &str = "sparse_knn";
 
 /// The names that serde lists when it refuses an unknown one.
 fn listed<T>(refusal: Result<T, Error>) -> BTreeSet<String> {

@@ -167,7 +167,6 @@ fn bad_queries_are_refused() {
         400 | expecting string | {"top_k": 1, "rank_by": ["body", "BM25", ["text"]]}
         422 | unknown field | {"top_k": 1, "rank_by": ["body", "BM25", "text", {"prefix": true}]}
         400 | `SparseKNN` is not supported | {"top_k": 1, "rank_by": ["v", "SparseKNN", {"a": 1}]}
-        400 | `Embed` is not supported | {"top_k": 1, "rank_by": ["vector", "ANN", ["Embed", "text"]]}
         400 | must not be negative | {"top_k": 1, "rank_by": ["Product", -1, ["body", "BM25", "a"]]}
         400 | cannot stand inside | {"top_k": 1, "rank_by": ["Sum", [["vector", "ANN", [1, 2]]]]}
         400 | must not be negative | {"top_k": 1, "rank_by": ["Sum", [["Attribute", "year"], 5]]}
@@ -196,8 +195,7 @@ fn bad_queries_are_refused() {
         400 | needs a `limit` | {"queries": [{"top_k": 1}, {"top_k": 1}], "offset": 1, "rerank_by": ["RRF"]}
         400 | one positive number | {"queries": [{"top_k": 1}, {"top_k": 1}], "rerank_by": ["RRF", {"weights": [1]}]}
         400 | one positive number | {"queries": [{"top_k": 1}, {"top_k": 1}], "rerank_by": ["RRF", {"weights": [1, 1e308]}]}
-        400 | rank_constant | {"queries": [{"top_k": 1}, {"top_k": 1}], "rerank_by": ["RRF", {"rank_constant": 1000000001}]}
-        400 | with a model is not supported | {"queries": [{"top_k": 1}], "rerank_by": {"model": "m"}}"#;
+        400 | rank_constant | {"queries": [{"top_k": 1}, {"top_k": 1}], "rerank_by": ["RRF", {"rank_constant": 1000000001}]}"#;
     let library = Namespace::with(LIBRARY);
     assert_refusals(table, |body| library.query(body));
 }

@@ -136,7 +136,6 @@ fn bad_declarations_are_refused() {
         400 | given twice | "new": "int", "new": "int"
         400 | `[][2]f32` is not supported | "new": "[][2]f32"
         400 | `{}f16` is not supported | "new": "{}f16"
-        400 | `embed` is not supported | "title": {"type": "string", "embed": "model"}
         400 | `[]bytes` is not supported | "new": "[]bytes"
         400 | cannot be `filterable` | "new": {"type": "bytes", "filterable": true}
         400 | not a string | "year": {"regex": true}
