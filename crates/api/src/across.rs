@@ -1,17 +1,12 @@
 //! The body of a query across namespaces: an ordinary query, and the fields that say where to run it.
 
-use std::collections::BTreeMap;
-
 use freshet_model::request::limits::{MAX_QUERIED_NAMESPACES, MAX_SUBQUERIES};
 use freshet_model::{Error, NAMESPACE, Name, refuse};
-use serde::Deserialize;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
 
-use crate::json::{Elements, Members, is_object, parse_body, parse_part};
+use crate::fields::{Fields, raw_json};
+use crate::json::{Elements, is_object};
 use crate::{check_length, render_error};
-
-/// More than any object of a query has.
-const MAX_FIELDS: usize = 64;
 
 /// A query across namespaces, taken apart.
 #[derive(Clone, Debug, PartialEq)]
@@ -38,7 +33,7 @@ pub enum Selection {
 /// Parses the body of a query across namespaces, as far as it differs from that of any query.
 pub fn parse_query_across(body: &[u8]) -> Result<QueryAcross, Error> {
     check_length(body)?;
-    let mut fields = Fields::from(parse_body::<Members<_, MAX_FIELDS>>(body)?);
+    let mut fields = Fields::parse_body(body)?;
     let names: Option<Elements<String, MAX_QUERIED_NAMESPACES>> = fields.take("namespaces")?;
     let namespaces = match (names, fields.take("prefix")?) {
         (Some(Elements(names)), None) if names.is_empty() => {
@@ -78,25 +73,7 @@ pub fn render_error_in(namespace: &Name, refusal: &[u8]) -> Vec<u8> {
     render_error(&format_args!("in namespace '{namespace}': {reason}"))
 }
 
-/// An object whose values stay as the client wrote them, so that no number is rounded.
-struct Fields(BTreeMap<String, Box<RawValue>>);
-
-impl From<Members<Box<RawValue>, MAX_FIELDS>> for Fields {
-    fn from(Members(members): Members<Box<RawValue>, MAX_FIELDS>) -> Self {
-        Self(members.into_iter().collect())
-    }
-}
-
 impl Fields {
-    fn parse(field: &str, raw: &RawValue) -> Result<Self, Error> {
-        parse_part::<Members<_, MAX_FIELDS>>(field, raw).map(Self::from)
-    }
-
-    /// A null counts as absent.
-    fn take<T: for<'a> Deserialize<'a>>(&mut self, name: &str) -> Result<Option<T>, Error> {
-        self.0.remove(name).map_or(Ok(None), |raw| parse_part(name, &raw))
-    }
-
     fn take_namespace_of_cursor(&mut self) -> Result<Option<Name>, Error> {
         let Some(raw) = self.0.get_mut("after").filter(|it| is_object(it)) else { return Ok(None) };
         let mut cursor = Self::parse("after", raw)?;
@@ -108,8 +85,4 @@ impl Fields {
         *raw = raw_json(&cursor.0);
         Name::new(&name).map(Some)
     }
-}
-
-fn raw_json(value: &impl serde::Serialize) -> Box<RawValue> {
-    to_raw_value(value).expect("it is made of JSON")
 }

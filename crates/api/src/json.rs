@@ -140,6 +140,13 @@ pub fn refuse_later<const N: usize>(fields: [(&str, Later); N]) -> Result<(), Er
     }
 }
 
+/// A null removes a setting, while an absent field leaves it as it is.
+pub fn even_if_null<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<&'de RawValue>, D::Error> {
+    Deserialize::deserialize(input).map(Some)
+}
+
 /// A string, borrowed from the body unless it has escapes.
 #[derive(Deserialize)]
 #[serde(transparent)]

@@ -7,13 +7,16 @@ mod across;
 mod aggregate;
 mod computed;
 mod copy;
+mod embed;
 mod encryption;
 mod explain;
+mod fields;
 mod filter;
 mod fusion;
 mod json;
 mod list;
 mod metadata;
+mod model_query;
 mod openapi;
 mod packed_vectors;
 mod pattern;
@@ -21,6 +24,7 @@ mod purge;
 mod query;
 mod reply;
 mod reply_size;
+mod rerank;
 mod rows;
 mod schema;
 mod score;
@@ -35,6 +39,7 @@ pub use freshet_model::request::unsupported;
 pub use fusion::Fusion;
 pub use list::{Include, ListRequest, parse_include, parse_list, render_list, render_overviews};
 pub use metadata::parse_metadata_update;
+pub use model_query::{ModelQuery, ModelUsage, TextToEmbed};
 pub use openapi::openapi;
 pub use purge::{
     PrefixHolder, parse_purge_settings, render_backups, render_prefixes, render_purge,
@@ -46,6 +51,7 @@ pub use reply::{
     render_schema, render_stamps, render_warm, render_write,
 };
 pub use reply_size::is_brief_reply;
+pub use rerank::Reranking;
 pub use schema::{UNKNOWN_TYPE, summarise as summarise_schema};
 pub use status::{retry_after, status};
 pub use write::{

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use freshet_model::{Error, MetadataUpdate, refuse};
-use serde::{Deserialize, Deserializer};
+use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use crate::json::{Object, parse_body, parse_part};
+use crate::json::{Object, even_if_null, parse_body, parse_part};
 
 /// The most replicas that pinning can ask for.
 pub(crate) const MAX_PINNED_REPLICAS: u16 = 256;
@@ -28,11 +28,6 @@ struct MetadataBody<'a> {
 #[serde(deny_unknown_fields)]
 struct PinningBody {
     replicas: Option<u64>,
-}
-
-/// A null removes a setting, while an absent field leaves it as it is.
-fn even_if_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<&'de RawValue>, D::Error> {
-    Deserialize::deserialize(input).map(Some)
 }
 
 /// Parses the body of an update to a namespace's metadata.

@@ -7,7 +7,7 @@ use freshet_model::request::limits::{
 };
 use freshet_model::request::{
     Attributes, CursorRequest, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest,
-    Subquery, unsupported,
+    Subquery,
 };
 use freshet_model::{Error, Measure, Metric, refuse};
 use serde::{Deserialize, Deserializer};
@@ -15,6 +15,7 @@ use serde_json::value::RawValue;
 
 use crate::aggregate::{AggregateBody, parse_aggregates};
 use crate::computed::parse_computed;
+use crate::embed::parse_query_vector;
 use crate::filter::optional_filter;
 use crate::fusion::Fusion;
 use crate::json::{
@@ -159,7 +160,7 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
         refuse!("`max_staleness_seconds` is only for the `eventual` level of `consistency`");
     }
     if query.rerank_by.is_some_and(is_object) {
-        return Err(unsupported("`rerank_by` with a model"));
+        return Err(Error::NeedsModels([].into()));
     }
     let base64_vectors = query.vector_encoding.take() == Some(VectorEncoding::Base64);
     let options = ReplyOptions { base64_vectors, multi: query.queries.is_some(), fusion: None };
@@ -397,35 +398,27 @@ fn parse_rank_by(raw: &RawValue) -> Result<RankBy, Error> {
     let Elements::<&RawValue, MAX_RANK_BY_PARTS>(parts) = parse_part("rank_by", raw)?;
     let text = |index: usize| parts.get(index).and_then(|part| as_text(part));
     let (first, second) = (text(0), text(1));
-    let feature = match (first.as_deref(), second.as_deref(), &parts[..]) {
+    match (first.as_deref(), second.as_deref(), &parts[..]) {
         (Some(name), Some(order @ ("asc" | "desc")), [_, _]) => {
-            return Ok(RankBy::Field { name: name.into(), descending: order == "desc" });
+            Ok(RankBy::Field { name: name.into(), descending: order == "desc" })
         }
-        (Some(_), Some("ANN" | "kNN"), [_, _, vector]) if is_embed(vector) => "`Embed`",
         (Some(name), Some(method @ ("ANN" | "kNN")), [_, _, vector]) => {
-            let vector = json::query_vector(name, vector)?;
-            return Ok(RankBy::Nearest { name: name.into(), vector, exact: method == "kNN" });
+            let (vector, source) = parse_query_vector(name, vector)?;
+            Ok(RankBy::Nearest { name: name.into(), vector, exact: method == "kNN", source })
         }
-        (None, _, [key, ..]) if inside_array(key).is_some() => return parse_sort_keys(raw),
+        (None, _, [key, ..]) if inside_array(key).is_some() => parse_sort_keys(raw),
         (Some(_), None, [_, _, ..]) | (Some("Attribute"), _, [_, _]) => {
-            return parse_score(raw).map(RankBy::Score);
+            parse_score(raw).map(RankBy::Score)
         }
         (Some(_), Some(method), [_, _, _, ..])
             if !["ANN", "kNN", "asc", "desc"].contains(&method) =>
         {
-            return parse_score(raw).map(RankBy::Score);
+            parse_score(raw).map(RankBy::Score)
         }
-        _ => {
-            return Err(Error::WrongShape(
-                "rank_by: expected [attribute, \"ANN\" or \"kNN\", vector], \
+        _ => Err(Error::WrongShape(
+            "rank_by: expected [attribute, \"ANN\" or \"kNN\", vector], \
                  [attribute, \"asc\" or \"desc\"] or a score expression"
-                    .into(),
-            ));
-        }
-    };
-    Err(unsupported(&format!("`rank_by` with {feature}")))
-}
-
-fn is_embed(vector: &RawValue) -> bool {
-    inside_array(vector).is_some_and(|inside| inside.trim_ascii_start().starts_with("\"Embed\""))
+                .into(),
+        )),
+    }
 }

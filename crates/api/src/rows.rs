@@ -8,6 +8,7 @@ use serde::de::{DeserializeSeed, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
+use crate::embed::is_embed;
 use crate::json::{self, EachElement, EachMember, Text, abort, inside_array, is_object};
 
 /// `[{"id": 1, "a": "x"}, ...]`
@@ -25,7 +26,7 @@ pub struct Ids(pub Table);
 pub struct Patch(pub Table);
 
 fn cell(name: &str, raw: &RawValue) -> Result<Literal, Error> {
-    if name == VECTOR && raw.get() != "null" {
+    if name == VECTOR && raw.get() != "null" && !is_embed(raw) {
         return json::vector(name, raw).map(Literal::Vector);
     }
     if is_object(raw) { edit(name, raw) } else { json::literal(name, raw) }

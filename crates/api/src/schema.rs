@@ -7,7 +7,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
-use crate::json::{Members, Object, as_text, is_object, parse_part};
+use crate::embed;
+use crate::json::{Members, Object, as_text, even_if_null, is_object, parse_part};
 
 /// The type shown for an id or a vector that the first upsert will decide. Declaring it says nothing.
 pub const UNKNOWN_TYPE: &str = "unknown";
@@ -48,6 +49,7 @@ struct AttributeSchema<'a> {
     regex: Option<bool>,
     glob: Option<bool>,
     fuzzy: Option<bool>,
+    #[serde(default, deserialize_with = "even_if_null")]
     embed: Option<&'a RawValue>,
     sparse_knn: Option<&'a RawValue>,
     drop: Option<bool>,
@@ -116,6 +118,7 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
         glob,
         regex,
         fuzzy,
+        embed: entry.embed.map(|raw| embed::parse_declarations(&field, raw)).transpose()?,
         drop: false,
         settles: entry.settled == Some(true),
     })
@@ -129,15 +132,15 @@ impl AttributeSchema<'_> {
             || [filterable, nullable, regex, glob, fuzzy, &self.settled]
                 .iter()
                 .any(|it| it.is_some())
-            || [ann, full_text_search, embed, sparse_knn].iter().any(|it| it.is_some())
+            || [ann, full_text_search, sparse_knn].iter().any(|it| it.is_some())
+            || embed.is_some_and(|it| it.get() != "null")
     }
 
     fn refuse_later_options(&self) -> Result<(), Error> {
-        let options = [("embed", self.embed), ("sparse_knn", self.sparse_knn)];
-        match options.iter().find(|(_, value)| value.is_some_and(|value| value.get() != "false")) {
-            Some((name, _)) => Err(unsupported(&format!("the schema option `{name}`"))),
-            None => Ok(()),
+        if self.sparse_knn.is_some_and(|value| value.get() != "false") {
+            return Err(unsupported("the schema option `sparse_knn`"));
         }
+        Ok(())
     }
 }
 
@@ -180,6 +183,9 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
             [("glob", attribute.glob), ("regex", attribute.regex), ("fuzzy", attribute.fuzzy)];
         for (option, _) in patterns.into_iter().filter(|(_, is_on)| *is_on) {
             described[option] = true.into();
+        }
+        if let Some(embed) = embed::describe(schema, &attribute.name) {
+            described["embed"] = embed;
         }
         entries.insert(attribute.name.clone(), described);
     }

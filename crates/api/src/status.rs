@@ -13,7 +13,7 @@ const INDEXING_WAIT: Duration = Duration::from_secs(5);
 /// The HTTP status for an error. After a 4xx nothing was applied.
 pub fn status(error: &Error) -> u16 {
     match error {
-        Error::Invalid(_) => 400,
+        Error::Invalid(_) | Error::NeedsModels(_) | Error::Unembedded(_) => 400,
         Error::OverQuota(_) | Error::Forbidden(_) => 403,
         Error::NotFound(_) => 404,
         Error::Indexing(_) | Error::NameInUse(_) => 409,

@@ -1,4 +1,4 @@
-//! A minimal JSON client for a node or for the emulator's controls. It never retries after a failure.
+//! A minimal JSON client for a node, a model or the emulator's controls. It never retries after a failure.
 
 #![allow(clippy::disallowed_methods, reason = "real sockets never run under simulation")]
 
@@ -34,6 +34,7 @@ pub struct Client {
     headers: Vec<(String, String)>,
     timeout: Duration,
     allows_long_downloads: bool,
+    max_reply_bytes: usize,
 }
 
 /// A reply of any status.
@@ -101,6 +102,7 @@ impl Client {
             headers,
             timeout: DEFAULT_TIMEOUT,
             allows_long_downloads: false,
+            max_reply_bytes: usize::MAX,
         }
     }
 
@@ -113,6 +115,11 @@ impl Client {
     /// Hangs up on a request that has taken this long.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Hangs up on a reply whose body is longer.
+    pub fn with_largest_reply(self, max_reply_bytes: usize) -> Self {
+        Self { max_reply_bytes, ..self }
     }
 
     /// Counts the timeout anew from each piece of a reply's body, so that only a stall ends a download.
@@ -138,6 +145,7 @@ impl Client {
                 timeout_at(deadline, pieces.frame()).await.context("timed out")?
             {
                 body.extend_from_slice(&piece?.into_data().unwrap_or_default());
+                ensure!(body.len() <= self.max_reply_bytes, "the reply is too long");
                 if self.allows_long_downloads {
                     deadline = Instant::now() + self.timeout;
                 }

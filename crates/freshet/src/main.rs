@@ -61,6 +61,8 @@ enum Command {
     Import(freshet_tools::import::Arguments),
     /// Write a namespace to standard output, or many to a folder, as NDJSON that `import` reads back exactly.
     Export(freshet_tools::export::Arguments),
+    /// Have a model embed the rows that a namespace already has, and all later ones.
+    Embed(freshet_tools::embed::Arguments),
     /// Show a cluster's nodes and open namespaces.
     Status(freshet_tools::status::Arguments),
     /// Delete and purge every namespace under a prefix, for good, and list what was spared.
@@ -112,6 +114,7 @@ fn main() -> anyhow::Result<()> {
         Command::Indexer(arguments) => serve::run_indexer(arguments),
         Command::Import(arguments) => freshet_tools::import::run(arguments),
         Command::Export(arguments) => freshet_tools::export::run(arguments),
+        Command::Embed(arguments) => freshet_tools::embed::run(arguments),
         Command::Status(arguments) => freshet_tools::status::run(arguments),
         Command::Erase(arguments) => freshet_tools::erase::run(arguments),
         Command::Usage(arguments) => records::usage::run(arguments),

@@ -1,8 +1,30 @@
 //! The few ways a request can fail. Each kind tells the caller what to do next.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_governor::Refusal;
+
+use crate::VectorAttribute;
+
+/// What a write needs of one model.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wanted {
+    /// The length that its vectors have, unless another is asked for.
+    Dimensions {
+        /// The model.
+        model: String,
+    },
+    /// A vector for each of some texts.
+    Vectors {
+        /// The model.
+        model: String,
+        /// Their length.
+        dimensions: u32,
+        /// No two are equal.
+        texts: Vec<Arc<str>>,
+    },
+}
 
 /// Why a request failed. Only after [`Error::Unsettled`] may this attempt at a write have been applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,6 +55,13 @@ pub enum Error {
     /// The request could never fit.
     #[error("{0}")]
     TooLarge(String),
+    /// The query has a text for a model. The node that has its client asks the model, and sends it again.
+    /// These are the namespace's vectors, if the query got as far as its schema.
+    #[error("this node cannot call models: upgrade every node")]
+    NeedsModels(Arc<[VectorAttribute]>),
+    /// The write lacks these of some models. Its owner asks them, and tries again.
+    #[error("the write has texts that only a node can embed")]
+    Unembedded(Arc<[Wanted]>),
     /// A backlog or a queue is full.
     #[error("{reason}")]
     Overloaded {

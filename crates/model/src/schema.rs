@@ -225,6 +225,9 @@ pub struct VectorAttribute {
     /// vector. Indexes hold stand-ins for the others, and a search is filtered by this attribute.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub presence: Option<AttributeId>,
+    /// Set if a model makes it from a text, for each row that does not bring its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub embedding: Option<Embedding>,
     /// As [`Attribute::dropped`]. Its `presence` is dropped with it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dropped: bool,
@@ -233,7 +236,35 @@ pub struct VectorAttribute {
     pub unknown: Unknown,
 }
 
+/// How a vector is made. One text may have several, as it does during a change of model.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Embedding {
+    /// The name of a `string` attribute.
+    pub text: String,
+    /// The operator's name for the model.
+    pub model: String,
+    /// Higher than that of the text's earlier embeddings. The order of the vectors does not survive an export.
+    pub rank: u32,
+}
+
+/// Those of `vectors` that a model makes of the attribute `text`, in the order in which that was declared.
+pub fn embeddings_of<'a>(vectors: &'a [VectorAttribute], text: &str) -> Vec<&'a VectorAttribute> {
+    let mut embedded = Vec::from_iter(vectors.iter().filter(|it| it.embeds(text)));
+    embedded.sort_by_key(|it| it.embedding.as_ref().map(|it| it.rank));
+    embedded
+}
+
 impl VectorAttribute {
+    /// The model that makes it, if one does.
+    pub fn model(&self) -> Option<&str> {
+        self.embedding.as_ref().map(|it| it.model.as_str())
+    }
+
+    /// Whether a model makes it from the attribute `text`.
+    pub fn embeds(&self, text: &str) -> bool {
+        self.embedding.as_ref().is_some_and(|it| it.text == text)
+    }
+
     /// What a row that lacks it takes in an index.
     pub fn stand_in_bytes(&self) -> u64 {
         u64::from(self.dimensions) * size_of::<f32>() as u64
@@ -254,6 +285,7 @@ impl VectorAttribute {
             metric,
             recall_target: None,
             presence: None,
+            embedding: None,
             dropped: false,
             unknown,
         }
@@ -365,6 +397,8 @@ impl Schema {
     /// Takes away its name and its options. With those it loses its indexes too.
     pub fn drop_attribute(&mut self, id: AttributeId) {
         let attribute = &mut self.attributes[usize::from(id.0)];
+        let embedded = self.vectors.iter_mut().filter(|it| it.embeds(&attribute.name));
+        embedded.for_each(|vector| vector.embedding = None);
         let nameless = Attribute::new("", attribute.value_type());
         *attribute = Attribute { dropped: true, filterable: false, ..nameless };
     }
@@ -373,7 +407,7 @@ impl Schema {
     /// none of it need be kept.
     pub fn drop_vector(&mut self, id: VectorId) {
         let vector = &mut self.vectors[usize::from(id.0)];
-        (vector.recall_target, vector.dropped) = (None, true);
+        (vector.recall_target, vector.embedding, vector.dropped) = (None, None, true);
         // Earlier releases count on no request naming a dropped vector.
         vector.name.insert(0, HIDDEN);
         if let Some(presence) = vector.presence {

@@ -72,6 +72,8 @@ pub(crate) struct Details {
     rows_deleted: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) billable_logical_bytes_written: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) embedding_tokens: Option<u64>,
     /// A JSON array, if the router asked for it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) ids: Option<Arc<str>>,

@@ -10,6 +10,7 @@
 //! 4. `records`: counts the request, and puts it in the audit log.
 //!
 //! A query across namespaces goes to `fanout` instead, which sends one such request for each.
+//! One that turns out to need `models` is sent again by `model_query`, once those have answered.
 //!
 //! [`net`] puts a node or an indexer on a real port.
 #![allow(clippy::result_large_err, reason = "to box a reply's facts would slow every query")]
@@ -36,6 +37,8 @@ mod keys;
 mod limits;
 mod listing;
 mod meters;
+mod model_query;
+mod models;
 pub mod net;
 mod node;
 mod records;
@@ -52,6 +55,7 @@ pub use keys::{
     list_keys, may_begin_a_name, revoke_key,
 };
 pub use limits::Limits;
+pub use models::{ModelAddress, ModelEndpoint, Models, ModelsError, NoReply};
 pub use node::{Node, NodeSettings, Parts};
 pub use records::{AuditDestination, AuditLevel, RecordSettings, UsageLine, UsageTotals};
 pub use sender::{Probe, Sender};

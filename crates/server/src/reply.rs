@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_model::Error;
+use freshet_model::{Error, VectorAttribute};
 use freshet_namespace::ClockReading;
 use freshet_ownership::ReplicaSet;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE, LOCATION, RETRY_AFTER, WWW_AUTHENTICATE};
@@ -34,6 +34,9 @@ pub(crate) struct Reply {
     pub(crate) is_final: bool,
     #[serde(default, skip_serializing_if = "Resend::is_unstated")]
     pub(crate) resend: Resend,
+    /// Set if it refuses a query only for want of a model, to what [`Error::NeedsModels`] holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) wants: Option<Arc<[VectorAttribute]>>,
     /// For the router's record of the request.
     #[serde(default, skip_serializing_if = "Facts::is_empty")]
     pub(crate) facts: Facts,
@@ -86,6 +89,7 @@ impl Reply {
             news: None,
             is_final: false,
             resend: Resend::Unstated,
+            wants: None,
             facts: Facts::default(),
             location: None,
             is_covered: false,
@@ -159,6 +163,7 @@ impl From<Error> for Reply {
                 Error::Overloaded { .. } | Error::Unavailable(_) | Error::Overtaken => Resend::Safe,
                 _ => Resend::Unstated,
             },
+            wants: if let Error::NeedsModels(it) = &error { Some(it.clone()) } else { None },
             ..Self::ok(freshet_api::render_error(&error))
         }
     }

@@ -75,6 +75,7 @@ impl Network {
             let settings = NodeSettings { cluster, namespaces, keys: Keys::open(), limits };
             let cache = Cache::start(host.clone(), bucket.clone(), 64 << 20, None).await;
             let parts = Parts {
+                models: Default::default(),
                 host: host.clone(),
                 bucket: bucket.clone(),
                 cache,

@@ -1,9 +1,10 @@
-//! The tools that know a cluster only through its API: [`import`], [`export`], [`erase`] and [`status`].
+//! The tools that know a cluster only through its API: [`import`], [`export`], [`embed`], [`erase`] and [`status`].
 //!
 //! `source` turns files into records, and `remote` is the one place where requests are resent.
 
 #![allow(clippy::disallowed_methods, reason = "the tools never run under simulation")]
 
+pub mod embed;
 pub mod erase;
 pub mod export;
 pub mod import;

@@ -9,6 +9,7 @@
 mod aftermath;
 mod checker;
 pub mod client;
+mod embedding;
 mod faults;
 pub mod fleet;
 mod history;

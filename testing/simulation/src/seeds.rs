@@ -13,7 +13,7 @@ use crate::plan::spread;
 use crate::tally::{Counters, Tally};
 use crate::workload::Workload;
 use crate::world::{self, Weather};
-use crate::{Plan, aftermath, faults, upgrade};
+use crate::{Plan, aftermath, embedding, faults, upgrade};
 
 /// Deep futures are built on the stack before they are boxed.
 const STACK_BYTES: usize = 16 << 20;
@@ -36,6 +36,9 @@ const FIRST_FAILED_TAKEOVERS: u64 = 110;
 /// One seed in so many begins with the newest feature off.
 const UPGRADES_PERIOD: u64 = 8;
 const FIRST_UPGRADE: u64 = 7;
+/// In one seed of so many, from that one on, a model makes the vectors.
+const EMBEDDING_PERIOD: u64 = 3;
+const FIRST_EMBEDDING: u64 = 1_000_000;
 /// In one seed of so many, namespaces are spread over several nodes.
 pub const SPREADING_PERIOD: u64 = 5;
 /// The first of those seeds.
@@ -68,10 +71,15 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
             Plan { has_queries_across: seed >= FIRST_SEED_ACROSS, ..Plan::draw(&world.dice) };
         let is_spread = seed % SPREADING_PERIOD == FIRST_SPREADING;
         let plan = if is_spread { spread(plan, &world.dice) } else { plan };
-        tracing::info!(?plan, "drawn");
         let is_upgraded = seed % UPGRADES_PERIOD == FIRST_UPGRADE;
+        let embeds = seed >= FIRST_EMBEDDING && seed % EMBEDDING_PERIOD == 1 && !is_upgraded;
+        let plan = Plan { embeds, ..plan };
+        tracing::info!(?plan, "drawn");
         if is_upgraded {
             upgrade::found_without_newest_feature(&world, &plan).await;
+        }
+        if embeds {
+            embedding::begin(&world);
         }
         let mut workload = Workload::prepare(&world, plan).await;
         workload.counters = counters.clone();
@@ -81,6 +89,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         let faults = async {
             faults::run(&workload, end).await;
             world.storage.set_weather(Weather::fair(plan.weather.latency_ms.clone()));
+            *world.model_servers.failure_chance.lock() = 0.0;
             tracing::info!("the faults are over");
         };
         let upgrade = is_upgraded.then(|| upgrade::turn_newest_feature_on(&world, plan.length));

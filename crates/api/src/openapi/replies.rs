@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 
+use super::models;
 use super::shapes::*;
 
 pub fn schemas() -> Vec<(String, Value)> {
@@ -33,12 +34,13 @@ fn total_time() -> Property {
 fn written(opening: [Property; 2]) -> Value {
     let ids = |name| (name, array(named("Id")), "With `return_affected_ids`, unless empty.");
     let rows = |name| (name, unsigned(), "If the write had operations of this kind.");
+    let times = models::embedding_usage().into_iter().chain([total_time()]);
     let billing = record([("billable_logical_bytes_written", unsigned(), "The size written.")]);
     let fields = [
         ("rows_affected", unsigned(), "The sum of the three counts."),
         ("rows_remaining", boolean(), "A by-filter operation stopped at its limit."),
         ("billing", billing, "Sizes."),
-        ("performance", record([total_time()]), "Times."),
+        ("performance", object(&["server_total_ms"], times), "Times."),
     ];
     let fields = (opening.into_iter().chain(fields))
         .chain(["rows_upserted", "rows_patched", "rows_deleted"].map(rows))
@@ -90,7 +92,9 @@ fn found() -> Value {
         ("last_included_write_at", time(), "The last write that it saw, unless that is in doubt."),
         ("last_included_writes", map(time()), "In its place, for each of several namespaces."),
     ];
-    let performance = object(&measures.each_ref().map(|it| it.0), measures.into_iter().chain(stamps));
+    let reranking = ("reranking_ms", unsigned(), "Waiting for a model to rerank, if one did.");
+    let optional = stamps.into_iter().chain(models::embedding_usage()).chain([reranking]);
+    let performance = object(&measures.each_ref().map(|it| it.0), measures.into_iter().chain(optional));
     let rest = [
         ("results", array(object(&[], answer.clone())), "For a multi-query, in its order."),
         ("lacking", array(string()), "Of several namespaces, any that lack a vector or text that it ranks by."),
@@ -111,6 +115,7 @@ fn schema() -> Value {
         ("glob", boolean(), "Only when it is on."),
         ("regex", boolean(), "Only when it is on."),
         ("fuzzy", boolean(), "Only when it is on."),
+        ("embed", models::declaration(), "Only when it is on. A list, if several models embed it."),
         ("ann", either(&[boolean(), ann]), "Only for a vector."),
         ("nullable", boolean(), "Only when it is on."),
     ]))

@@ -7,6 +7,7 @@ use freshet_model::request::limits::{
 use freshet_model::{Metric, NAMESPACE, Operator, ScalarType};
 use serde_json::{Value, json};
 
+use super::models;
 use super::shapes::*;
 use crate::metadata::{MAX_PINNED_REPLICAS, MAX_RETENTION_SECONDS};
 use crate::write::MAX_SHARDS;
@@ -96,6 +97,7 @@ fn declaration() -> Value {
         ("glob", boolean(), "Enables `Glob` and `IGlob` even if it is not filterable, and likewise."),
         ("regex", boolean(), "Enables `Regex`, and likewise."),
         ("fuzzy", boolean(), "Enables `Fuzzy`, and likewise."),
+        ("embed", models::declaration(), "For a string: a model makes a vector of it. Null turns that off."),
         ("settled", boolean(), "For `id`: fixes the schema as a first upsert would."),
         ("drop", boolean(), "True, and alone: removes the attribute and its values."),
     ])
@@ -321,7 +323,7 @@ fn aggregate() -> Value {
 fn query_fields() -> [Property; 14] {
     let sort_key = tuple(&[string(), one_of(&["asc", "desc"])]);
     let rank_by = either(&[
-        tuple(&[string(), one_of(&["ANN", "kNN"]), named("Vector")]),
+        tuple(&[string(), one_of(&["ANN", "kNN"]), models::query_vector()]),
         sort_key.clone(),
         with(array(sort_key), "minItems", 1),
         named("Score"),
@@ -376,7 +378,8 @@ fn request_fields() -> [Property; 2] {
 }
 
 fn query() -> Value {
-    object(&[], query_fields().into_iter().chain(request_fields()))
+    let reranking = ("rerank_by", models::reranking(), "Has a model put the rows in order.");
+    object(&[], query_fields().into_iter().chain(request_fields()).chain([reranking]))
 }
 
 fn multi_query() -> Value {
@@ -384,7 +387,11 @@ fn multi_query() -> Value {
     let queries = ("queries", with(queries, "maxItems", MAX_SUBQUERIES), "Run on one snapshot.");
     let constant = ("rank_constant", unsigned(), "At least 1; 60 by default.");
     let options = object(&[], [constant, ("weights", array(number()), "One for each query.")]);
-    let fusion = either(&[tuple(&[one_of(&["RRF"])]), tuple(&[one_of(&["RRF"]), options])]);
+    let fusion = either(&[
+        tuple(&[one_of(&["RRF"])]),
+        tuple(&[one_of(&["RRF"]), options]),
+        models::reranking(),
+    ]);
     let cuts =
         ["top_k", "limit", "offset"].map(|name| query_fields().into_iter().find(|it| it.0 == name));
     let fusion =
@@ -428,7 +435,7 @@ fn name_cursors(schema: &mut Value) {
 
 #[rustfmt::skip]
 fn recall() -> Value {
-    let rank_by = tuple(&[string(), one_of(&["ANN"]), named("Vector")]);
+    let rank_by = tuple(&[string(), one_of(&["ANN"]), models::query_vector()]);
     object(&[], [
         ("num", integer_up_to(MAX_RECALL_SAMPLES), "How many stored vectors to use as queries, shared among the vector attributes."),
         ("top_k", integer_up_to(MAX_QUERY_ROWS), "How many rows each asks for."),

@@ -4,6 +4,7 @@ mod charges;
 mod filters;
 mod fixture;
 mod fuzz;
+mod models;
 mod openapi;
 mod queries;
 mod replies;

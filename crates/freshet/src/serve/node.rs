@@ -114,6 +114,9 @@ pub struct NodeArguments {
     /// The most threads that serve connections and run brief searches [default: --threads].
     #[arg(long, env = "FRESHET_NETWORK_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
     network_threads: Option<u16>,
+    /// A file that names the models which embed and rerank, with their endpoints. Give all nodes the same.
+    #[arg(long, env = "FRESHET_MODELS", value_name = "FILE")]
+    models: Option<PathBuf>,
     #[command(flatten)]
     audit: AuditArguments,
 }
@@ -180,6 +183,8 @@ impl NodeArguments {
         let memory_bytes = self.memory_bytes();
         check_size(memory_bytes)?;
         self.audit.prepare()?;
+        let models =
+            self.models.as_deref().map(super::models::load).transpose()?.unwrap_or_default();
         let threads = NetworkThreads::start(self.network_threads())?;
         let Member { host, bucket, server, threads, keys, config } =
             self.member.prepare(Role::Node, self.weight, memory_bytes, threads).await?;
@@ -206,7 +211,7 @@ impl NodeArguments {
         }
         let settings = NodeSettings { cluster, namespaces: self.settings(&budget), keys, limits };
         let versions = kept_versions::note_once_seen(host.clone(), bucket.clone());
-        let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport };
+        let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport, models };
         let node = Node::start(parts, settings).await?;
         node.keep_records(records);
         host.detach(vital::finite_task("old versions", versions));

@@ -34,10 +34,25 @@ pub struct Declaration {
     pub regex: Option<bool>,
     /// Whether it takes fuzzy filters.
     pub fuzzy: Option<bool>,
+    /// The embeddings that its text is to have, beside any others. An empty list turns them all off.
+    pub embed: Option<Vec<EmbedDeclaration>>,
     /// Whether to drop the attribute. Nothing else is then set.
     pub drop: bool,
     /// For the id: whether to [settle](crate::Schema::settle) the schema, as a first upsert would.
     pub settles: bool,
+}
+
+/// One value of `embed`.
+#[derive(Clone, Debug, Default)]
+pub struct EmbedDeclaration {
+    /// The operator's name for the model.
+    pub model: String,
+    /// The vector to fill.
+    pub attribute: Option<String>,
+    /// Its length.
+    pub dimensions: Option<u32>,
+    /// The type of its elements.
+    pub precision: Option<Precision>,
 }
 
 /// A type as the API spells it.

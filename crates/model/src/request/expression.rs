@@ -56,6 +56,17 @@ impl Expression {
                 // Unless it is nullable, every row has it, as it has an id.
                 operator.filter(vector.presence.map_or(Field::Id, Field::Attribute), Vec::new())
             }
+            // Whoever fills a row's vector must be able to tell that its text is still there.
+            Self::Compare(
+                name,
+                operator @ (Operator::Eq | Operator::NotEq),
+                Operand::Literal(Literal::Null),
+            ) if binder.purpose == Purpose::Write
+                && binder.schema.vectors.iter().any(|it| it.embeds(name))
+                && let Some((text, _)) = binder.schema.attribute(name) =>
+            {
+                operator.filter(Field::Attribute(text), Vec::new())
+            }
             Self::Compare(
                 name,
                 Operator::Lt | Operator::Lte | Operator::Gt | Operator::Gte,

@@ -31,6 +31,7 @@ struct Clash {
 enum Respect {
     Type,
     Metric,
+    Model,
     FullTextSearch,
     Filterable,
     Glob,
@@ -107,6 +108,11 @@ impl JointSchema {
         let respect = match self.schema.vector_named(&theirs.name) {
             Some((_, ours)) if type_of(ours) != type_of(theirs) => Respect::Type,
             Some((_, ours)) if ours.metric != theirs.metric && has_metric => Respect::Metric,
+            Some((id, ours)) if ours.model() != theirs.model() => {
+                let ours = &mut self.schema.vectors[usize::from(id.0)].embedding;
+                *ours = ours.take().or_else(|| theirs.embedding.clone());
+                Respect::Model
+            }
             Some(_) => return,
             None if self.schema.attribute(&theirs.name).is_some() => Respect::Type,
             None => return self.schema.add_nullable_vector(theirs.clone()),
@@ -169,12 +175,15 @@ impl Clash {
     /// Takes out of `schema` what not all of the namespaces have.
     fn withdraw(&self, schema: &mut Schema) {
         if let Some((id, _)) = schema.vector_named(&self.attribute) {
-            schema.drop_vector(id);
+            match self.respect {
+                Respect::Model => schema.vectors[usize::from(id.0)].embedding = None,
+                _ => schema.drop_vector(id),
+            }
         }
         let Some((id, _)) = schema.attribute(&self.attribute) else { return };
         let attribute = &mut schema.attributes[usize::from(id.0)];
         match self.respect {
-            Respect::Type | Respect::Metric => attribute.dropped = true,
+            Respect::Type | Respect::Metric | Respect::Model => attribute.dropped = true,
             Respect::FullTextSearch => attribute.full_text_search = None,
             Respect::Filterable => attribute.filterable = false,
             Respect::Glob => attribute.glob = false,
@@ -189,6 +198,7 @@ impl Respect {
         match self {
             Self::Type => "type",
             Self::Metric => "`distance_metric`",
+            Self::Model => "model",
             Self::FullTextSearch => "`full_text_search` setting",
             Self::Filterable => "`filterable` setting",
             Self::Glob => "`glob` setting",

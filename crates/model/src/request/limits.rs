@@ -12,6 +12,8 @@ pub const MAX_ATTRIBUTES: usize = 1024;
 pub const MAX_NUMBER_CHARS: usize = 10_000;
 /// Vector attributes in a namespace.
 pub const MAX_VECTORS: usize = 8;
+/// Those of them that a model makes.
+pub const MAX_EMBEDDED_VECTORS: usize = 4;
 /// The length of a vector.
 pub const MAX_DIMENSIONS: usize = 10_752;
 /// A query's offset plus its limit.
@@ -98,6 +100,10 @@ pub const MAX_WRITE_ROWS: usize = 2 << 20;
 pub const MAX_WRITE_VALUES: usize = 16 << 20;
 /// The JSON text of a `full_text_search` setting, which every head carries.
 pub const MAX_FULL_TEXT_SEARCH_BYTES: usize = 1024;
+/// The different texts that one write embeds for one vector. A model must finish them within the write's time.
+pub const MAX_EMBEDDED_TEXTS: usize = 1024;
+/// The rows that a model reranks for one request.
+pub const MAX_RERANKED_ROWS: usize = 1000;
 /// The namespaces of one query across namespaces.
 pub const MAX_QUERIED_NAMESPACES: usize = 1000;
 /// Queries in one measurement of recall, each of which is an exact search.

@@ -8,6 +8,8 @@ mod aggregate;
 mod binder;
 mod computed;
 mod declaration;
+mod embedding;
+mod embedding_schema;
 mod expression;
 mod joint;
 pub mod limits;
@@ -27,7 +29,8 @@ mod write;
 
 pub use aggregate::{AggregateRequest, GroupKey, GroupRequest, PerGroup};
 pub use computed::ComputeRequest;
-pub use declaration::{Declaration, DeclaredType};
+pub use declaration::{Declaration, DeclaredType, EmbedDeclaration};
+pub use embedding::{EMBED, EmbedTarget, Supplied, VectorSource};
 pub use expression::{Expression, Operand};
 pub use joint::JointSchema;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};

@@ -7,7 +7,7 @@ use super::binder::{Binder, Purpose, filterable_field, find_field};
 use super::settling::check_same_metric;
 use super::{
     AggregateRequest, ComputeRequest, Expression, GroupRequest, Literal, PerGroup, ScoreRequest,
-    excerpt,
+    VectorSource, excerpt,
 };
 use crate::{
     Cursor, Effort, Error, Field, Id, Metric, Output, Projection, Query, Ranking, RecallQuery,
@@ -72,6 +72,8 @@ pub enum RankBy {
         vector: Vector,
         /// kNN rather than ANN.
         exact: bool,
+        /// Who made the vector.
+        source: VectorSource,
     },
     /// By a scalar field.
     Field {
@@ -222,7 +224,8 @@ impl RankBy {
     fn bind(&self, binder: &Binder) -> Result<Ranking, Error> {
         let schema = binder.schema;
         match self {
-            Self::Nearest { name, vector, exact } => {
+            Self::Nearest { name, vector, exact, source } => {
+                source.check(schema, name, vector)?;
                 let Some(attribute) = schema.vector_for(name, vector)? else {
                     let problem = find_field(schema, name).err().unwrap_or("not a vector");
                     refuse!("cannot rank by distance on `{}`: {problem}", excerpt(name));

@@ -128,7 +128,11 @@ impl Operations {
     }
 
     /// Adds a vector to a schema whose documents, if it has any, lack it.
-    fn add_vector(&self, schema: &mut Arc<Schema>, declaration: &Declaration) -> Result<(), Error> {
+    pub(super) fn add_vector(
+        &self,
+        schema: &mut Arc<Schema>,
+        declaration: &Declaration,
+    ) -> Result<(), Error> {
         let name = declaration.name.as_str();
         let is_nullable = declaration.nullable == Some(true);
         if !is_nullable && !schema.unsettled {
@@ -155,8 +159,10 @@ impl Operations {
         if schema.live_vectors().count() == MAX_VECTORS {
             refuse!("cannot add `{name}`: a namespace may have at most {MAX_VECTORS} vectors");
         }
-        let Some((dimensions, precision)) = self.vector_type(name)? else {
-            refuse!("new attribute `{name}` needs a `type` in `schema`");
+        let (dimensions, precision) = match declaration.declared_type {
+            Some(DeclaredType::Vector(dimensions, precision)) => (dimensions, precision),
+            _ if let Some(implied) = self.vector_type(name)? => implied,
+            _ => refuse!("new attribute `{name}` needs a `type` in `schema`"),
         };
         let given = schema.metric().or(self.metric).or(declaration.metric);
         let Some(metric) = given.or(schema.unsettled.then_some(STAND_IN_METRIC)) else {

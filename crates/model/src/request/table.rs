@@ -201,7 +201,7 @@ fn grows_too_much(value: &Literal) -> bool {
     }
 }
 
-fn vector_from_literal(name: &str, literal: &Literal) -> Result<Vector, Error> {
+pub(super) fn vector_from_literal(name: &str, literal: &Literal) -> Result<Vector, Error> {
     match literal {
         Literal::Vector(vector) => Ok(vector.clone()),
         Literal::Numbers(text) => vector_from_numbers(name, text),

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use super::binder::{Binder, Purpose};
 use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS};
 use super::table::{check_distinct, check_value_count};
-use super::{Declaration, DeclaredType, Expression, Literal, Table, VECTOR};
+use super::{
+    Declaration, DeclaredType, Expression, Literal, Supplied, Table, VECTOR, embedding,
+    embedding_schema,
+};
 use crate::{
     Affected, ArrayEdit, Attribute, AttributeId, Batch, Condition, Document, Encryption, Error,
     Filter, Id, Metric, Name, Patch, ScalarType, Schema, Selection, Value, Vector, VectorAttribute,
@@ -60,7 +63,7 @@ pub struct ByFilter {
 
 /// A write or a schema update that has passed every check that needs no schema.
 #[derive(Clone, Debug)]
-pub struct WriteRequest(Operations);
+pub struct WriteRequest(Operations, Supplied);
 
 impl WriteRequest {
     /// Checks the parts, and does the work that [`Self::bind`] need not repeat.
@@ -76,7 +79,12 @@ impl WriteRequest {
         operations.schema.iter().flatten().try_for_each(Declaration::check)?;
         check_distinct(operations.tables().flat_map(|table| &table.ids))?;
         operations.upserts.iter().chain(&operations.patches).for_each(Table::prepare_vectors);
-        Ok(Self(operations))
+        Ok(Self(operations, Supplied::default()))
+    }
+
+    /// Where to put what [`Error::Unembedded`] has asked for.
+    pub fn supplied(&mut self) -> &mut Supplied {
+        &mut self.1
     }
 
     /// Whether applying it takes more than the ids of the rows that are already there.
@@ -133,7 +141,7 @@ impl WriteRequest {
     pub fn bind(&self, name: &Name, schema: Option<&Arc<Schema>>) -> Result<Option<Batch>, Error> {
         let operations = &self.0;
         let exists_after = schema.is_some() || self.creates();
-        let schema = match schema {
+        let before = match schema {
             Some(schema) => schema.clone(),
             None if operations.create_namespace == Some(false) => {
                 return Err(Error::NotFound(name.to_string()));
@@ -145,7 +153,8 @@ impl WriteRequest {
             }
             None => Arc::new(operations.blank_schema()),
         };
-        let schema = operations.declare_all(schema)?;
+        let mut schema = operations.declare_all(before.clone())?;
+        embedding_schema::declare(operations, &self.1, &before, &mut schema)?;
         if schema.unsettled {
             // There is no row to patch or delete, so those are only checked, and imply no type. Its
             // filters may name attributes that the first rows will bring, which is no error.
@@ -154,6 +163,8 @@ impl WriteRequest {
         }
         let mut batch = operations.bind_rows(operations.infer_all(schema)?)?;
         operations.bind_filters(&mut batch)?;
+        // Last, so that no model is called for a write that is refused anyway.
+        self.1.fill(&mut batch, operations.row_tables())?;
         Ok(Some(batch))
     }
 
@@ -171,7 +182,7 @@ impl WriteRequest {
 
     /// Roughly the size of the rows that the request holds.
     pub fn logical_bytes(&self) -> u64 {
-        self.0.tables().map(|table| table.logical_bytes).sum()
+        self.0.tables().map(|table| table.logical_bytes).sum::<u64>() + self.1.bytes()
     }
 }
 
@@ -179,6 +190,12 @@ impl Operations {
     pub(super) fn tables(&self) -> impl Iterator<Item = &Table> {
         let by_filter = self.patch_by_filter.iter().map(|(_, patch)| patch);
         self.upserts.iter().chain(&self.patches).chain(by_filter).chain(&self.deletes)
+    }
+
+    /// The upserts, the patches and the patch by filter.
+    fn row_tables(&self) -> [Option<&Table>; 3] {
+        let by_filter = self.patch_by_filter.as_ref().map(|(_, patch)| patch);
+        [self.upserts.as_ref(), self.patches.as_ref(), by_filter]
     }
 
     pub(super) fn has_upserts(&self) -> bool {
@@ -301,7 +318,7 @@ fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> 
             count += usize::from(vector.is_some());
             documents[row].set_vector(schema, id, vector);
         })?;
-        if count != documents.len() && attribute.presence.is_none() {
+        if count != documents.len() && attribute.presence.is_none() && attribute.model().is_none() {
             refuse!("every upserted row must have the vector `{}`", attribute.name);
         }
     }
@@ -342,6 +359,9 @@ fn for_each_vector(
     mut visit: impl FnMut(usize, Option<Vector>),
 ) -> Result<(), Error> {
     let Some(column) = table.find(&attribute.name) else { return Ok(()) };
+    if attribute.model().is_some() && column.vectors().is_err() {
+        return embedding::for_each_own_vector(column, attribute, visit);
+    }
     let mut vectors = column.vectors()?.iter();
     for (row, literal) in &column.cells {
         let vector = if matches!(literal, Literal::Null) { None } else { vectors.next() };

@@ -70,7 +70,9 @@ impl Part {
         let extend = |joint| own.with_schema(Arc::new(own.schema().extended_to(joint)));
         let snapshot = joint.map_or_else(|| own.clone(), extend);
         let queries = match bind(context, request, &snapshot).await {
-            Err(Error::Invalid(_)) if joint.is_none() => return Ok((Found::NeedsSchema, 1.0)),
+            Err(Error::Invalid(_) | Error::NeedsModels(_)) if joint.is_none() => {
+                return Ok((Found::NeedsSchema, 1.0));
+            }
             bound => bound?,
         };
         queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;

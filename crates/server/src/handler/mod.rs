@@ -1,5 +1,6 @@
 //! One attempt at a request on the node thought to own or follow its namespace: parse, call, render.
 
+mod embedding;
 mod held;
 pub(crate) mod holder;
 mod part;
@@ -32,6 +33,7 @@ use crate::handler::running::Running;
 use crate::keys::Access;
 use crate::keys::quotas::exceeded;
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered, sized};
+use crate::models::Models;
 use crate::records::Records;
 use crate::reply::{News, Reply, Resend};
 use crate::{gzip, identity};
@@ -48,6 +50,7 @@ pub(crate) struct Owner {
     pub(crate) namespaces: Namespaces,
     pub(crate) admission: Arc<Admission>,
     pub(crate) limits: Limits,
+    pub(crate) models: Models,
     pub(crate) records: Arc<Records>,
     pub(crate) running: Running,
     pub(crate) parts: held::HeldParts,
@@ -295,8 +298,8 @@ impl Owner {
                 }
                 self.check_writable(work)?;
                 let identity = self.identity(work).await;
-                let schema = namespaces.update_schema(call, Arc::new(update), identity).await?;
-                api::render_schema(&schema)
+                let mut embedder = embedding::Embedder::new(self, work);
+                api::render_schema(&*embedder.update_schema(identity, Arc::new(update)).await?)
             }
             Operation::UpdateMetadata => {
                 let (update, _memory) =

@@ -12,6 +12,7 @@ use freshet_ownership::Background;
 use freshet_storage::receipts::Refusal;
 use futures::FutureExt;
 
+use super::embedding::Embedder;
 use super::{Owner, Work};
 use crate::endpoint::Operation;
 use crate::facts::Facts;
@@ -44,7 +45,7 @@ impl Owner {
             if is_forbidden { Some(forbidden()) } else { self.check_quotas(work, &write).await? };
         self.check_writable(work)?;
         let kind = if let api::Write::Copy(request) = &write { Some(request.kind) } else { None };
-        let mut finished_at = None;
+        let (mut finished_at, mut usage) = (None, None);
         let outcome = match (refusal, write) {
             (refusal, api::Write::Copy(copy)) if copy.kind == CopyKind::Background => {
                 let copied =
@@ -58,7 +59,18 @@ impl Owner {
             }
             // It may be an earlier attempt at this very write that reached the limit.
             (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
-            (None, api::Write::Batch(batch)) => namespaces.write(call, batch, identity).await?,
+            (None, api::Write::Batch(batch)) => {
+                match namespaces.write(call, batch.clone(), identity).await {
+                    Err(Failure::Error(Error::Unembedded(wanted))) => {
+                        let mut embedder = Embedder::new(self, work);
+                        let outcome = embedder.write((call, identity), batch, wanted).boxed().await;
+                        usage = Some(embedder.usage);
+                        facts.details().embedding_tokens = embedder.usage.embedding.map(|it| it.1);
+                        outcome?
+                    }
+                    outcome => outcome?,
+                }
+            }
         };
         facts.details().note_outcome(&outcome);
         let total = work.attempt.waited + (self.host.now() - work.began);
@@ -66,6 +78,9 @@ impl Owner {
         let ids: usize = kinds.into_iter().flatten().map(|affected| affected.ids.len()).sum();
         let finished_at = finished_at.unwrap_or_else(|| self.host.wall_time());
         let render = move || match kind {
+            None if let Some(usage) = usage => {
+                usage.added_to(&api::render_write(&outcome, total), total)
+            }
             None | Some(CopyKind::Copy) => api::render_write(&outcome, total),
             Some(CopyKind::Branch) => api::render_branch(&outcome, total),
             Some(CopyKind::Undelete) => api::render_delete(),

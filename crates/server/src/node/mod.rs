@@ -32,6 +32,8 @@ use crate::handler::{Owner, compress};
 use crate::keys::quotas::Usage;
 use crate::keys::{Grant, Keys};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered};
+use crate::model_query::{self, Scope};
+use crate::models::Models;
 use crate::records::{Caller, LateRecord, REQUEST_ID, RecordSettings, Records, given_request_id};
 use crate::reply::Reply;
 use crate::routing::{Arrival, Router};
@@ -54,6 +56,8 @@ pub struct Parts {
     pub cache: Cache,
     /// Calls to peers.
     pub transport: Arc<dyn Transport>,
+    /// What embeds and reranks.
+    pub models: Models,
 }
 
 /// How a node behaves.
@@ -86,7 +90,7 @@ struct Shared {
 impl Node {
     /// Joins the cluster and starts taking namespaces.
     pub async fn start(parts: Parts, settings: NodeSettings) -> Result<Self, JoinError> {
-        let Parts { host, bucket, cache, transport } = parts;
+        let Parts { host, bucket, cache, transport, models } = parts;
         let has_prompt_proofs = settings.cluster.wanted_sponsors() > 0;
         let cluster =
             Cluster::join(host.clone(), bucket.clone(), transport, settings.cluster).await?;
@@ -110,6 +114,7 @@ impl Node {
             namespaces,
             admission,
             limits,
+            models,
             running: Running::default(),
             parts: Default::default(),
             new_pins: Default::default(),
@@ -290,7 +295,13 @@ impl Node {
                         ))
                         .await
                     }
-                    Ok(ref request) => self.0.router.route(request, arrival).await,
+                    Ok(ref request) => match self.0.router.route(request, arrival).await {
+                        refusal if refusal.wants.is_some() => {
+                            let (router, asked) = (&self.0.router, (Scope::One, refusal));
+                            Box::pin(model_query::answer(router, request, received, asked)).await
+                        }
+                        reply => reply,
+                    },
                     Err(error) => error.into(),
                 }
             }
@@ -362,7 +373,15 @@ impl Node {
         let Shared { router, usage, .. } = &*self.0;
         match authorized.describe(id, (&fanout::placeholder(), Operation::Part), head, body) {
             Ok(request) => {
-                fanout::query(router, (&authorized.grant, usage), request, arrival, named).await
+                let rights = (&*authorized.grant, usage);
+                match fanout::query(router, rights, request.clone(), arrival, named).await {
+                    refusal if refusal.wants.is_some() => {
+                        let asked = (Scope::Across(rights, named), refusal);
+                        Box::pin(model_query::answer(router, &request, arrival.received, asked))
+                            .await
+                    }
+                    reply => reply,
+                }
             }
             Err(error) => error.into(),
         }

@@ -2,14 +2,19 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use freshet_api::{Write, parse_write, summarise_schema};
-use freshet_model::{Name, Schema};
+use freshet_model::request::Supplied;
+use freshet_model::request::limits::MAX_DIMENSIONS;
+use freshet_model::{Error, Name, Schema, Vector, Wanted};
 use serde_json::Value;
 use tokio::sync::mpsc;
 
 use super::batch::Batch;
 use super::preamble::{Preamble, body, overlay};
+
+/// Stands for a model's length. No declared length is too long for it.
+const UNKNOWN_DIMENSIONS: u32 = MAX_DIMENSIONS as u32;
 
 pub(super) struct Outcome {
     /// The one that the namespace would have.
@@ -52,8 +57,35 @@ fn bind(
     preamble: &Preamble,
     rows: &[String],
 ) -> Result<Option<Arc<Schema>>> {
-    let Write::Batch(write) = parse_write(&body(&preamble.render()?, rows))? else {
+    let Write::Batch(mut write) = parse_write(&body(&preamble.render()?, rows))? else {
         bail!("an import makes no copy");
     };
-    Ok(write.bind(name, schema)?.map(|batch| batch.schema))
+    // Each round supplies all that was wanted, and there are only so many models.
+    let bound = loop {
+        match write.bind(name, schema) {
+            Err(Error::Unembedded(wanted)) => {
+                wanted.iter().for_each(|it| stand_in(it, Arc::make_mut(&mut write).supplied()));
+            }
+            // An import would send them in halves too.
+            Err(Error::TooLarge(_)) if rows.len() > 1 => {
+                let (first, second) = rows.split_at(rows.len() / 2);
+                return bind(name, bind(name, schema, preamble, first)?.as_ref(), preamble, second);
+            }
+            bound => break bound?.map(|batch| batch.schema),
+        }
+    };
+    let mut vectors = bound.iter().flat_map(|it| &it.vectors);
+    let is_guessed = vectors.any(|it| it.model().is_some() && it.dimensions == UNKNOWN_DIMENSIONS);
+    ensure!(!is_guessed, "a dry run calls no model, so give `embed` its `dims`");
+    Ok(bound)
+}
+
+fn stand_in(wanted: &Wanted, supplied: &mut Supplied) {
+    match wanted {
+        Wanted::Dimensions { model } => supplied.add_dimensions(model, UNKNOWN_DIMENSIONS),
+        Wanted::Vectors { model, dimensions, texts } => {
+            let zero = Vector(vec![0.0; *dimensions as usize].into());
+            supplied.add_vectors(model, texts, vec![zero; texts.len()]);
+        }
+    }
 }

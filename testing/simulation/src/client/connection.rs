@@ -12,6 +12,7 @@ use http::Request;
 use serde_json::Value;
 use tokio::time::timeout;
 
+use crate::embedding;
 use crate::fleet::Fleet;
 use crate::world::{Place, World};
 
@@ -59,6 +60,7 @@ pub(crate) async fn exchange(
     patience: Duration,
 ) -> Attempt<(u16, Value)> {
     let (world, open) = (fleet.world.clone(), Arc::new(()));
+    let request = if fleet.plan.embeds { request.map(embedding::with_texts) } else { request };
     let client_socket = if socket == Socket::Open { Arc::downgrade(&open) } else { Weak::new() };
     let sender = Sender::new(Connection { world: world.clone(), node, client_socket });
     let accept = move || {

@@ -95,6 +95,8 @@ pub struct Plan {
     pub(crate) read_gap: Duration,
     /// Whether most queries are sent as queries across namespaces.
     pub(crate) has_queries_across: bool,
+    /// Whether clients send texts, of which a model makes their vectors.
+    pub(crate) embeds: bool,
 }
 
 impl Default for Plan {
@@ -140,6 +142,7 @@ impl Default for Plan {
             write_gap: ms(100),
             read_gap: ms(50),
             has_queries_across: false,
+            embeds: false,
         }
     }
 }

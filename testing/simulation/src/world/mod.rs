@@ -11,6 +11,7 @@ mod disk;
 mod evidence;
 mod log;
 mod machine;
+mod models;
 mod network;
 mod steps;
 mod store;
@@ -32,6 +33,7 @@ pub(crate) use evidence::PresumedDead;
 pub use evidence::default_sponsors;
 pub use log::mirror_of;
 pub use machine::{Computer, Pause, Temper};
+pub use models::ModelServers;
 pub(crate) use network::Delays;
 pub use network::{Cut, Network, Place};
 pub(crate) use steps::{Caught, OPERATOR, Obstructed, Obstruction, Passage, Phase, Step};
@@ -55,6 +57,8 @@ pub struct World {
     pub network: Network,
     /// The bucket.
     pub storage: Storage,
+    /// The models that nodes call.
+    pub model_servers: ModelServers,
     fates: Arc<evidence::Fates>,
     hazards: steps::Hazards,
     links: bandwidth::Links,
@@ -105,6 +109,7 @@ pub fn run<T>(seed: u64, story: impl AsyncFnOnce(Arc<World>) -> T) -> Result<T, 
             dice: Dice::new(seed),
             network: Network::default(),
             storage: Storage::default(),
+            model_servers: ModelServers::default(),
             fates: Default::default(),
             hazards: Default::default(),
             links: Default::default(),
