@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
-use freshet_model::{Document, Name, Query, Row};
+use freshet_model::{Document, Name, Projection, Query, Row};
+use freshet_search::{Merged, PartSearch, Seat};
 use rand::prelude::*;
 use serde_json::{Value as Json, json};
 
@@ -96,4 +97,41 @@ fn few_rows_are_read_if_many_pass() {
         TABLE.0.query_from(TABLE.0.fronts(), &query).1.bytes
     };
     assert!(bytes("^[0-4]") < bytes("x") * 3 / 4, "{} of {}", bytes("^[0-4]"), bytes("x"));
+}
+
+#[test]
+fn a_part_of_a_namespace_reads_as_few() {
+    let bytes = |regex| {
+        let query = bind(&json!(["id", "asc"]), &json!(["code", "Regex", regex]), 0, 3);
+        let mut search = PartSearch::new(TABLE.0.snapshot.clone(), query, Seat::default());
+        TABLE.0.objects.try_read_from(TABLE.0.fronts(), |it| search.run(it)).unwrap().1.bytes
+    };
+    assert!(bytes("^[0-4]") < bytes("x") * 3 / 4, "{} of {}", bytes("^[0-4]"), bytes("x"));
+}
+
+#[test]
+fn a_part_offers_the_rows_that_an_indexed_filter_would() {
+    let hits = |query| {
+        let mut search = PartSearch::new(TABLE.0.snapshot.clone(), query, Seat::default());
+        let (partial, shortlist) = TABLE.0.objects.read(|reader| search.run(reader));
+        let mut fetch =
+            shortlist.fetch(TABLE.0.snapshot.clone(), &[0, 1, 2], Projection::default());
+        let mut first = TABLE.0.objects.read(|reader| fetch.run(reader)).into_rows();
+        first.sort_by_key(|row| row.document.id.clone());
+        (partial, Vec::from_iter(first.into_iter().map(|row| row.document.id)))
+    };
+    let score = json!(["Max", [0, ["Attribute", "n"]]]);
+    for rank_by in [nearest("kNN"), json!(["n", "desc"]), score] {
+        for (reading, indexed) in filters().into_iter().take(4) {
+            let [found, expected] = [&reading, &indexed].map(|filter| {
+                let query = bind(&rank_by, filter, 5, 30);
+                let (partial, first) = hits(query.clone());
+                let Ok(Merged::Hits(hits)) = partial.finish(&query, &TABLE.0.schema) else {
+                    panic!("it ranks rows")
+                };
+                (Vec::from_iter(hits.into_iter().map(|hit| (hit.id, hit.distance))), first)
+            });
+            assert!(!found.0.is_empty() && found == expected, "{rank_by} {reading}");
+        }
+    }
 }

@@ -64,7 +64,9 @@ impl PartSearch {
                 projection.widen(fields.iter().copied());
             }
         }
-        let mut search = Search::filtering_first(snapshot, query);
+        // The searches that try the best rows first would not know of the cursor's row.
+        let plan = if seat.follows_cursor { Search::filtering_first } else { Search::new };
+        let mut search = plan(snapshot, query);
         let page = match &mut search.work {
             Work::Nearest(_, page) => Some(page),
             Work::Staged(work) => Some(&mut work.0.page),
