@@ -97,7 +97,8 @@ fn draw(tables: &[Table], options: &Options, queries: usize) -> Result<Vec<Sampl
 }
 
 fn report(samples: &[Sample]) {
-    println!("namespaces up to ranks {RANKS:?}, then all; each: recall, us, codes, rows measured");
+    println!("namespaces up to ranks {RANKS:?}, then all");
+    println!("each: recall, us, lines of signs, codes, rows measured");
     let names = CLASSES.iter().map(|class| class.name).chain(["all"]);
     for (class, name) in names.enumerate() {
         if name != "all" && samples.iter().all(|sample| sample.class != class) {
@@ -114,13 +115,18 @@ fn report(samples: &[Sample]) {
                 shown.iter().map(|sample| value(sample)).sum::<f64>() / shown.len() as f64
             };
             print!(
-                " | {:.3} {:6.1} {:6.0} {:3.0}",
+                " | {:.3} {:6.1} {:5.0} {:5.0} {:3.0}",
                 mean(|sample| sample.recall),
                 mean(|sample| 1e6 * sample.seconds),
+                mean(|sample| sample.counts.signs as f64 / 512.0),
                 mean(|sample| sample.counts.scored as f64),
                 mean(|sample| sample.counts.reranked as f64),
             );
         }
         println!();
     }
+    let mut seconds = Vec::from_iter(samples.iter().map(|sample| sample.seconds));
+    seconds.sort_by(f64::total_cmp);
+    let quantile = |percent: usize| 1e6 * seconds[seconds.len() * percent / 100];
+    println!("p50 {:.0} us, p99 {:.0} us", quantile(50), quantile(99));
 }

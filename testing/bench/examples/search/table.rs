@@ -8,7 +8,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use freshet_bench::data::Dataset;
 use freshet_bench::data::filter::Filter;
-use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Outline, Reader};
+use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Outline, Reader, Tier};
 use freshet_model::{Changes, Document, Id, Name, Query, Scalar, Schema};
 use freshet_search::{
     Built, Checkpoint, Chunk, IdLookups, Segment, SegmentInfo, Snapshot, fold, merge,
@@ -56,6 +56,10 @@ impl BlockSource for BlockMaps {
 
     fn outline(&self, object: ObjectId) -> Outline {
         Outline { block_map: self.0.get(&object).cloned(), ..Outline::default() }
+    }
+
+    fn tier(&self, _object: ObjectId, _offset: u64) -> Tier {
+        Tier::Memory
     }
 }
 
