@@ -68,7 +68,8 @@ impl Plan<'_> {
             Ranking::Nearest { attribute, effort, .. } => {
                 let name = self.schema.vector(*attribute).map_or("", |vector| &vector.name);
                 let how = match effort {
-                    Effort::Target(_) => "from the nearest clusters",
+                    Effort::Target(_) => "testing every match",
+                    Effort::NearestClusters(_) => "from the nearest clusters",
                     Effort::Page => "missing no row, since it is a page",
                     Effort::Exact => "reading every match",
                 };

@@ -9,7 +9,7 @@ use freshet_model::request::{
     Attributes, CursorRequest, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest,
     Subquery,
 };
-use freshet_model::{Error, Measure, Metric, refuse};
+use freshet_model::{ClusterShare, Error, Measure, Metric, refuse};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
@@ -61,6 +61,7 @@ struct QueryBody<'a> {
     exclude_attributes: Option<Names>,
     distance_metric: Option<DistanceMetric>,
     recall_target: Option<&'a RawValue>,
+    cluster_share: Option<&'a RawValue>,
     aggregate_by: Option<AggregateBody<'a>>,
     vector_encoding: Option<VectorEncoding>,
     consistency: Option<Object<Consistency>>,
@@ -243,6 +244,7 @@ impl QueryBody<'_> {
             ("filters", self.filters.is_some()),
             ("distance_metric", self.distance_metric.is_some()),
             ("recall_target", self.recall_target.is_some()),
+            ("cluster_share", self.cluster_share.is_some()),
             ("aggregate_by", self.aggregate_by.is_some()),
             ("group_by", self.group_by.is_some()),
         ]))
@@ -262,6 +264,8 @@ impl QueryBody<'_> {
         let filter = optional_filter("filters", self.filters)?;
         let metric = self.distance_metric.map(Metric::from);
         let recall_target = parse_recall_target(self.recall_target)?;
+        let parse_share = |raw: &RawValue| ClusterShare::parse(raw.get().parse().ok());
+        let cluster_share = self.cluster_share.map(parse_share).transpose()?;
         let (limit, per) = self.row_limit()?;
         let is_page = self.offset.is_some() || self.after.is_some();
         let skipped_groups = self.group_by.and_then(|_| self.offset.take()?).unwrap_or(0);
@@ -283,10 +287,17 @@ impl QueryBody<'_> {
         if recall_target.is_some() && !is_approximate {
             refuse!("`recall_target` is only for a `rank_by` with `ANN`");
         }
+        if cluster_share.is_some() && !is_approximate {
+            refuse!("`cluster_share` is only for a `rank_by` with `ANN`");
+        }
+        if cluster_share.is_some() && recall_target.is_some() {
+            refuse!("`cluster_share` promises no recall, so it cannot have a `recall_target`");
+        }
         Ok(Subquery {
             filter,
             metric,
             recall_target,
+            cluster_share,
             is_page,
             output,
             is_fused: false,

@@ -529,8 +529,13 @@ impl Buffer {
 
 /// Each vector attribute's target and measured recall, by its name.
 pub fn describe_recall(attributes: &[MeasuredRecall]) -> serde_json::Value {
-    let describe = |MeasuredRecall { attribute, target, recall, audits }: &MeasuredRecall| {
-        (attribute.clone(), json!({"target": target.share(), "measured": recall, "audits": audits}))
+    let describe = |it: &MeasuredRecall| {
+        let mut described =
+            json!({"target": it.target.share(), "measured": it.recall, "audits": it.audits});
+        if let Some((recall, audits)) = it.with_cluster_share {
+            described["with_cluster_share"] = json!({"measured": recall, "audits": audits});
+        }
+        (it.attribute.clone(), described)
     };
     attributes.iter().map(describe).collect()
 }

@@ -54,7 +54,7 @@ impl Query {
     pub fn approximated(&self) -> Option<VectorId> {
         let Output::Rows { ranking, .. } = &self.output else { return None };
         match ranking.ungrouped() {
-            Ranking::Nearest { attribute, effort: Effort::Target(_), .. } => Some(*attribute),
+            Ranking::Nearest { attribute, effort, .. } if effort.may_miss() => Some(*attribute),
             _ => None,
         }
     }

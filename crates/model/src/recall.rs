@@ -9,6 +9,8 @@ use crate::{Error, refuse};
 pub enum Effort {
     /// Plain `ANN`.
     Target(RecallTarget),
+    /// `ANN` with `cluster_share`. It promises no recall.
+    NearestClusters(ClusterShare),
     /// `ANN` with `after` or `offset`. Pages fit together across merges and nodes only if each is cut
     /// from the true ranking, so the index may miss a row only about once in a billion times.
     Page,
@@ -19,6 +21,34 @@ pub enum Effort {
 impl Effort {
     /// That of a query which names no target, of a vector that has been given none.
     pub const USUAL: Self = Self::Target(RecallTarget::DEFAULT);
+
+    /// Whether the answer may lack some of the nearest rows.
+    pub fn may_miss(self) -> bool {
+        matches!(self, Self::Target(_) | Self::NearestClusters(_))
+    }
+}
+
+/// The share of a namespace's clusters to which a query confines its search.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClusterShare {
+    millionths: u32,
+}
+
+impl ClusterShare {
+    const WHOLE: u32 = 1_000_000;
+
+    /// The option `cluster_share`. `None` stands for what is no number.
+    pub fn parse(share: Option<f64>) -> Result<Self, Error> {
+        let Some(share) = share.filter(|&it| it > 0.0 && it <= 1.0) else {
+            refuse!("`cluster_share` must be a number over 0 and at most 1");
+        };
+        Ok(Self { millionths: (share * f64::from(Self::WHOLE)).round().max(1.0) as u32 })
+    }
+
+    /// How many of so many `clusters` that is, rounded up.
+    pub fn of(self, clusters: usize) -> usize {
+        (clusters as u64 * u64::from(self.millionths)).div_ceil(Self::WHOLE.into()) as usize
+    }
 }
 
 /// The least chance with which `ANN` finds each of the truly nearest rows.
@@ -77,4 +107,7 @@ pub struct MeasuredRecall {
     pub recall: Option<f64>,
     /// The queries that have been audited on this node.
     pub audits: u64,
+    /// The same two figures for the queries that have a `cluster_share`, which the others leave out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub with_cluster_share: Option<(f64, u64)>,
 }

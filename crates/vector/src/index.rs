@@ -161,6 +161,15 @@ impl Directory {
         self.starts.partition_point(|&start| start <= row) - 1
     }
 
+    /// The clusters that have any of these `rows`, of which there is at least one.
+    pub(crate) fn clusters_among(&self, rows: Range<u32>) -> Range<usize> {
+        self.cluster_of(rows.start)..self.starts.partition_point(|&start| start < rows.end)
+    }
+
+    pub(crate) fn rows_of_tile(&self, tile: u32) -> Range<u32> {
+        tile * TILE_ROWS..self.rows().min((tile + 1).saturating_mul(TILE_ROWS))
+    }
+
     /// Sets `residual` to the rotated point of `vector`, less its `centroid`. It returns what is
     /// [added](Frame::place) to its distances.
     pub(crate) fn residual(

@@ -26,11 +26,14 @@ impl Leeway {
     pub const KINDS: usize = Self::Certain as usize + 1;
 
     pub fn of(effort: Effort) -> Self {
-        let Effort::Target(target) = effort else { return Self::Certain };
-        match u8::from(target) {
-            ..=92 => Self::Narrow,
-            93..=97 => Self::Usual,
-            _ => Self::Wide,
+        match effort {
+            Effort::Target(target) => match u8::from(target) {
+                ..=92 => Self::Narrow,
+                93..=97 => Self::Usual,
+                _ => Self::Wide,
+            },
+            Effort::NearestClusters(_) => Self::Usual,
+            Effort::Page | Effort::Exact => Self::Certain,
         }
     }
 

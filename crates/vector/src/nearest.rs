@@ -47,8 +47,12 @@ impl Nearest {
     pub fn new(attribute: &VectorAttribute, query: Vector, count: usize, effort: Effort) -> Self {
         let clamped = attribute.metric == Metric::EuclideanSquared
             && floats::largest(&query.0) >= MAX_COORDINATE;
+        let mut best = TopK::new(attribute.metric, query, count.max(1), Leeway::of(effort));
+        if let Effort::NearestClusters(share) = effort {
+            best.cluster_share = Some(share);
+        }
         Self {
-            best: TopK::new(attribute.metric, query, count.max(1), Leeway::of(effort)),
+            best,
             exact: effort == Effort::Exact || clamped,
             is_approximate: false,
             words: Vec::new(),
@@ -112,9 +116,11 @@ impl Nearest {
         }
     }
 
-    /// Whether a segment with these `candidates` is worth a [fork](Self::fork).
-    pub fn is_large(index: &Index, candidates: &dyn Candidates) -> bool {
-        index.directory.rows() > probe::SMALL_SEGMENT_ROWS
+    /// Whether a segment with these `candidates` should have a [fork](Self::fork). None should if
+    /// the nearest clusters are to be chosen among all the segments.
+    pub fn is_worth_fork(&self, index: &Index, candidates: &dyn Candidates) -> bool {
+        self.best.cluster_share.is_none()
+            && index.directory.rows() > probe::SMALL_SEGMENT_ROWS
             && !index.directory.is_better_scanned()
             && candidates.estimate() > 0
     }

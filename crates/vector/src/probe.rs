@@ -1,4 +1,4 @@
-//! Approximate search of the segments: it tests every matching row, and gives a shortlist.
+//! Approximate search of the segments: it tests the rows of its plan, and gives a shortlist.
 //!
 //! It follows its [plan](crate::plan) whichever codes are in memory, so a cold search has the
 //! recall of a warm one. Codes that are missing are asked for a *window* at a time, and let go of once
@@ -168,7 +168,7 @@ impl Progress {
                 scorer.tally.narrow_batches();
             }
             scorer.tally.listed.reset();
-            self.is_planned = scorer.round.attempt(self.plan.make(targets))?.is_some();
+            self.is_planned = scorer.round.attempt(self.plan.make(targets, scorer.best))?.is_some();
             scorer.tally.measures_early = may_measure
                 && estimated_matches(targets) / MATCHES_PER_EARLY_ROW >= count
                 && targets.iter().all(|target| target.index.has_rows_at_hand(reader));

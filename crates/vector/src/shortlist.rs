@@ -199,9 +199,9 @@ impl Shortlist {
         self.entries.capacity().max(self.measured.capacity())
     }
 
-    /// How many of the latest batch have stayed.
+    /// How many of the latest batch it still admits, now that their best have tightened the cutoff.
     pub fn latest_entries(&self) -> usize {
-        self.entries.len() - self.latest
+        self.entries[self.latest..].iter().filter(|entry| self.cutoff.admits(entry)).count()
     }
 
     pub fn cutoff(&self) -> Cutoff {

@@ -27,8 +27,8 @@ pub const STRIP_WORDS: usize = STRIP_ROWS as usize / 64;
 const MAX_JOINED_ROWS: u32 = 1024;
 const MAX_JOINED_BLOCKS: usize = 8;
 const TILE_BUNDLES: usize = TILE_ROWS as usize / BUNDLE_ROWS;
-/// Stands for the distance of a cluster whose rows have been scored. One that has no match is at infinity.
-pub const SCORED: f32 = f32::NAN;
+/// Stands for the distance of a cluster whose rows have been scored, or are not to be. One that has no match is at infinity.
+pub const LEFT_OUT: f32 = f32::NAN;
 
 /// Rows of one segment that wait to be scored.
 #[derive(Default)]
@@ -73,7 +73,7 @@ impl Listed {
     }
 
     /// Appends those candidates of the first few `strips` that may be within `radius`, which never grows. It
-    /// says how many strips it took. `distances` has that of each of the segment's clusters, or [`SCORED`].
+    /// says how many strips it took. `distances` has that of each of the segment's clusters, or [`LEFT_OUT`].
     pub fn add_strips(
         &mut self,
         target: &Target<'_>,
@@ -141,9 +141,9 @@ fn as_words(lines: &mut [Bits]) -> &mut [u64] {
 impl<'v, 'a> Visit<'v, 'a> {
     fn new(target: &'v Target<'a>, tile: u32, distances: &'v [f32], radius: f32) -> Self {
         let directory = &target.index.directory;
-        let rows = tile * TILE_ROWS..directory.rows().min((tile + 1).saturating_mul(TILE_ROWS));
-        let first = directory.cluster_of(rows.start);
-        let clusters = first..directory.starts.partition_point(|&start| start < rows.end);
+        let rows = directory.rows_of_tile(tile);
+        let clusters = directory.clusters_among(rows.clone());
+        let first = clusters.start;
         // Those of the next tile, roughly.
         let later = clusters.end..directory.outer_radii.len().min(clusters.end + clusters.len());
         prefetch(&directory.outer_radii[later.clone()]);
@@ -154,7 +154,7 @@ impl<'v, 'a> Visit<'v, 'a> {
         Self { target, rows, distances: &distances[clusters.clone()], clusters, radius, gaps }
     }
 
-    /// Clears the clusters that are too far, or have been scored. They have these `ends` among the `words`.
+    /// Clears the clusters that are too far, or are left out. They have these `ends` among the `words`.
     fn clear_far_clusters(&self, words: &mut [u64], ends: &[u32]) {
         let radii = &self.target.index.directory.outer_radii[self.clusters.clone()];
         if !is_any_far(self.gaps, radii, self.distances, self.radius) {
@@ -195,7 +195,10 @@ impl<'v, 'a> Visit<'v, 'a> {
     }
 }
 
+/// Clears the bits of some `rows`, of which there is at least one.
 fn clear(words: &mut [u64], rows: Range<usize>) {
-    (rows.start / 64..rows.end.div_ceil(64))
-        .for_each(|number| words[number] &= !mask_of(&rows, number));
+    let (first, last) = (rows.start / 64, (rows.end - 1) / 64);
+    words[first] &= !mask_of(&rows, first);
+    words[last] &= !mask_of(&rows, last);
+    words[(first + 1).min(last)..last].fill(0);
 }

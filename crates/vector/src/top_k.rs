@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_format::Damaged;
 use freshet_governor::{hold, release};
-use freshet_model::{Measure, Metric, Vector};
+use freshet_model::{ClusterShare, Measure, Metric, Vector};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::codes::RoundedQuery;
@@ -36,6 +37,8 @@ pub struct TopK {
     /// Nearer rows are left out. Those at this very distance are all kept, beside the `count`.
     pub start: Option<f64>,
     pub leeway: Leeway,
+    /// Set if only the nearest clusters are to be searched.
+    pub cluster_share: Option<ClusterShare>,
     metric: Metric,
     /// The bits of the least `count` distances, which order as the distances do.
     distances: BinaryHeap<u64>,
@@ -46,11 +49,44 @@ pub struct TopK {
     shared: Option<Arc<SharedBounds>>,
 }
 
-/// The least limit and the least `nearest` that any fork of one search has reached, as bits. Each holds
+/// The limit and the `nearest` that all the forks of one search have reached together, as bits. Each holds
 /// for the whole answer, and only spares a fork the rows that would have lost anyway.
 struct SharedBounds {
     limit: AtomicU64,
     nearest: AtomicU64,
+    /// The least distances among all their rows. No one fork's own would give so low a limit.
+    distances: Mutex<BinaryHeap<u64>>,
+}
+
+impl SharedBounds {
+    fn new(Bound { limit, nearest }: Bound) -> Arc<Self> {
+        let [limit, nearest] = [limit, nearest].map(|it| AtomicU64::new(it.to_bits()));
+        Arc::new(Self { limit, nearest, distances: Mutex::default() })
+    }
+
+    /// Takes in the `distance` of a row, which must not come again, for an answer of `count` rows.
+    fn count_in(&self, distance: u64, count: usize) {
+        self.nearest.fetch_min(distance, Relaxed);
+        let mut distances = self.distances.lock();
+        keep_least(&mut distances, distance, count);
+        self.limit.fetch_min(limit_of(&distances, count).to_bits(), Relaxed);
+    }
+}
+
+/// Adds to the least `count` `distances`.
+fn keep_least(distances: &mut BinaryHeap<u64>, distance: u64, count: usize) {
+    distances.push(distance);
+    if distances.len() > count {
+        distances.pop();
+    }
+}
+
+/// The last of the least `count` `distances`, or infinity if there are fewer.
+fn limit_of(distances: &BinaryHeap<u64>, count: usize) -> f64 {
+    distances
+        .peek()
+        .filter(|_| distances.len() == count)
+        .map_or(f64::INFINITY, |&it| f64::from_bits(it))
 }
 
 /// The same two numbers, as a finished search passes them to searches of other rows for the same answer.
@@ -81,6 +117,7 @@ impl TopK {
             count,
             start: None,
             leeway,
+            cluster_share: None,
             metric,
             distances,
             nearest: f64::INFINITY,
@@ -102,7 +139,8 @@ impl TopK {
         }
         if Some(distance) != self.start {
             self.nearest = self.nearest.min(distance);
-            self.count_in(distance.to_bits());
+            keep_least(&mut self.distances, distance.to_bits(), self.count);
+            self.shared.iter().for_each(|shared| shared.count_in(distance.to_bits(), self.count));
         }
         if self.found.len() == self.found.capacity() {
             self.prune();
@@ -124,24 +162,13 @@ impl TopK {
         distance.is_finite() && distance > self.limit()
     }
 
-    fn count_in(&mut self, distance: u64) {
-        self.distances.push(distance);
-        if self.distances.len() > self.count {
-            self.distances.pop();
-        }
-        if let Some(shared) = &self.shared {
-            shared.limit.fetch_min(self.limit().to_bits(), Relaxed);
-            shared.nearest.fetch_min(self.nearest.to_bits(), Relaxed);
-        }
-    }
-
     /// An empty one for the same query, which shares its bounds with this.
     pub fn fork(&mut self) -> Self {
-        let unbounded = || AtomicU64::new(f64::INFINITY.to_bits());
-        let new = || Arc::new(SharedBounds { limit: unbounded(), nearest: unbounded() });
-        let shared = Some(self.shared.get_or_insert_with(new).clone());
+        let bound = self.bound();
+        let shared = Some(self.shared.get_or_insert_with(|| SharedBounds::new(bound)).clone());
         Self {
             start: self.start,
+            cluster_share: self.cluster_share,
             shared,
             ..Self::new(self.metric, self.query.clone(), self.count, self.leeway)
         }
@@ -153,10 +180,8 @@ impl TopK {
     }
 
     /// Makes it, before any row is offered, a fork of the search that has ended with `bound`.
-    pub fn keep_within(&mut self, Bound { limit, nearest }: Bound) {
-        self.nearest = nearest;
-        let [limit, nearest] = [limit, nearest].map(|it| AtomicU64::new(it.to_bits()));
-        self.shared = Some(Arc::new(SharedBounds { limit, nearest }));
+    pub fn keep_within(&mut self, bound: Bound) {
+        (self.nearest, self.shared) = (bound.nearest, Some(SharedBounds::new(bound)));
     }
 
     /// Whether other searches may have bounded it.
@@ -168,7 +193,7 @@ impl TopK {
     pub fn absorb(&mut self, mut fork: Self) {
         fork.prune();
         self.nearest = self.nearest.min(fork.nearest);
-        fork.distances.drain().for_each(|distance| self.count_in(distance));
+        fork.distances.drain().for_each(|it| keep_least(&mut self.distances, it, self.count));
         self.found.append(&mut fork.found);
         self.charged_bytes += fork.charged_bytes;
     }
@@ -207,11 +232,7 @@ impl TopK {
 
     /// No row further than this can be in the answer.
     fn limit(&self) -> f64 {
-        let own = match self.distances.peek() {
-            Some(&bits) if self.distances.len() == self.count => f64::from_bits(bits),
-            _ => f64::INFINITY,
-        };
-        self.tightened(own, |shared| &shared.limit)
+        self.tightened(limit_of(&self.distances, self.count), |shared| &shared.limit)
     }
 
     /// No row whose point is further than this from the query's can be in the answer.
@@ -251,5 +272,25 @@ impl TopK {
         let mut answer = std::mem::take(&mut self.found);
         answer.sort_unstable_by_key(|found| (found.distance.to_bits(), found.part, found.row));
         answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forks_have_the_radius_of_all_their_rows_together() {
+        let mut first = TopK::new(Metric::EuclideanSquared, Vector([0.0].into()), 3, Leeway::Usual);
+        let mut second = first.fork();
+        for (row, place) in [(0, 1.0), (1, 8.0), (2, 9.0)] {
+            first.offer(Part::Segment(0), row, &[place]).unwrap();
+        }
+        for (row, place) in [(0, 2.0), (1, 3.0)] {
+            second.offer(Part::Segment(1), row, &[place]).unwrap();
+        }
+        assert_eq!((first.limit(), second.limit()), (9.0, 9.0));
+        first.absorb(second);
+        assert_eq!(Vec::from_iter(first.take().iter().map(|it| it.distance)), [1.0, 4.0, 9.0]);
     }
 }

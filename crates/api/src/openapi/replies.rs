@@ -138,10 +138,15 @@ fn metadata() -> Value {
         ("replicas", unsigned(), "The least number that was asked for."),
         ("status", status, "What it has now."),
     ]);
-    let recall = record([
+    let apart = record([
+        ("measured", number(), "Their mean."),
+        ("audits", unsigned(), "How many have been audited."),
+    ]);
+    let recall = object(&["target", "measured", "audits"], [
         ("target", named("RecallTarget"), "A lower recall raises an alert."),
         ("measured", either(&[number(), null()]), "The mean for recent `ANN` queries; null until the present owner has audited one."),
         ("audits", unsigned(), "How many queries have been audited."),
+        ("with_cluster_share", apart, "The queries that have a `cluster_share`, which the other figures leave out."),
     ]);
     let required = [
         "schema", "approx_row_count", "approx_logical_bytes", "created_at", "updated_at",

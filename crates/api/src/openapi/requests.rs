@@ -320,7 +320,7 @@ fn aggregate() -> Value {
     ])
 }
 
-fn query_fields() -> [Property; 14] {
+fn query_fields() -> [Property; 15] {
     let sort_key = tuple(&[string(), one_of(&["asc", "desc"])]);
     let rank_by = either(&[
         tuple(&[string(), one_of(&["ANN", "kNN"]), models::query_vector()]),
@@ -358,6 +358,11 @@ fn query_fields() -> [Property; 14] {
             "recall_target",
             named("RecallTarget"),
             "With `ANN`, in place of the attribute's. A page ignores it.",
+        ),
+        (
+            "cluster_share",
+            with(with(number(), "exclusiveMinimum", 0), "maximum", 1),
+            "With `ANN`, searches only this share of the clusters, and promises no recall. A page ignores it.",
         ),
         ("aggregate_by", aggregates, "Labelled numbers to return in place of rows."),
         ("group_by", array(group_key), "Aggregates each combination of these values apart."),

@@ -77,6 +77,28 @@ fn any_mention_of_after_or_offset_makes_a_page_and_otherwise_the_target_decides(
 }
 
 #[test]
+fn only_an_approximate_query_that_promises_no_recall_takes_a_share_of_the_clusters() {
+    let nearest = r#""top_k": 1, "rank_by": ["vector", "ANN", [1, 0]]"#;
+    let effort = |more: &str| {
+        let body = format!(r#"{{{nearest}, "cluster_share": 0.05{more}}}"#);
+        match Namespace::with(LIBRARY).query(&body).unwrap().remove(0).output {
+            Output::Rows { ranking: Ranking::Nearest { effort, .. }, .. } => effort,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!(matches!(effort(""), Effort::NearestClusters(share) if share.of(1001) == 51));
+    assert_eq!(effort(r#", "offset": 0"#), Effort::Page);
+    let table = r#"
+        400 | `cluster_share` must be | {NEAREST, "cluster_share": 0}
+        400 | `cluster_share` must be | {NEAREST, "cluster_share": 5}
+        400 | `cluster_share` must be | {NEAREST, "cluster_share": "0.5"}
+        400 | `cluster_share` promises no recall | {NEAREST, "cluster_share": 0.5, "recall_target": 0.9}
+        400 | `cluster_share` is only | {"top_k": 1, "rank_by": ["vector", "kNN", [1, 0]], "cluster_share": 0.5}
+        400 | `cluster_share` cannot stand beside | {"queries": [{NEAREST}], "cluster_share": 0.5}"#;
+    assert_refusals(table, |body| parse_query(body.replace("NEAREST", nearest).as_bytes()));
+}
+
+#[test]
 fn only_an_approximate_query_takes_a_recall_target() {
     let nearest = r#""top_k": 1, "rank_by": ["vector", "ANN", [1, 0]]"#;
     let body = format!(r#"{{{nearest}, "recall_target": 0.97}}"#);

@@ -94,6 +94,7 @@ fn metadata_shows_the_schema_without_its_nulls() {
             target: RecallTarget::DEFAULT,
             recall: Some(0.961),
             audits: 40,
+            with_cluster_share: None,
         }],
         properties: Default::default(),
     };

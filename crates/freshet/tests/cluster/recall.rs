@@ -94,6 +94,26 @@ async fn a_namespace_reports_its_true_recall_and_holds_each_target() {
 }
 
 #[tokio::test]
+async fn a_query_with_a_cluster_share_gets_a_full_answer_and_is_audited_apart() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (table, client) = (noise(&cluster).await, &cluster.client(0));
+    let mut numbers = 0..;
+    until_true("enough queries are audited", async || {
+        for number in numbers.by_ref().take(50) {
+            let mut query = nearest(&table, number);
+            query["cluster_share"] = 0.01.into();
+            assert_eq!(table.query(client, &query).await["rows"].as_array().unwrap().len(), TOP_K);
+        }
+        reported(&table, client).await["with_cluster_share"]["audits"].as_u64() >= Some(10)
+    })
+    .await;
+    // Noise has no clusters to speak of, so the nearest have few of the nearest rows.
+    let recall = reported(&table, client).await;
+    assert!(recall["with_cluster_share"]["measured"].as_f64().unwrap() < 0.9, "{recall}");
+    assert_eq!((&recall["measured"], &recall["audits"]), (&Value::Null, &json!(0)));
+}
+
+#[tokio::test]
 async fn evidence_does_not_outlive_the_rows() {
     let cluster = Cluster::start(1, &[]).await;
     let (mut table, client) = (noise(&cluster).await, &cluster.client(0));

@@ -10,8 +10,8 @@ use super::{
     VectorSource, excerpt,
 };
 use crate::{
-    Cursor, Effort, Error, Field, Id, Metric, Output, Projection, Query, Ranking, RecallQuery,
-    RecallTarget, ScalarType, Schema, ValueType, Vector, refuse,
+    ClusterShare, Cursor, Effort, Error, Field, Id, Metric, Output, Projection, Query, Ranking,
+    RecallQuery, RecallTarget, ScalarType, Schema, ValueType, Vector, refuse,
 };
 
 /// One query or several, not yet bound.
@@ -27,6 +27,8 @@ pub struct Subquery {
     pub metric: Option<Metric>,
     /// For this query alone, in place of its vector attribute's.
     pub recall_target: Option<RecallTarget>,
+    /// Set if it is to search only the nearest clusters.
+    pub cluster_share: Option<ClusterShare>,
     /// Whether it, or its fusion, has `after` or `offset`, even null or 0.
     pub is_page: bool,
     /// What to return.
@@ -191,6 +193,7 @@ impl Subquery {
                 let mut ranking = rank_by.bind(binder)?;
                 if let Ranking::Nearest { effort: effort @ Effort::Target(_), .. } = &mut ranking {
                     let own = self.recall_target.map_or(*effort, Effort::Target);
+                    let own = self.cluster_share.map_or(own, Effort::NearestClusters);
                     *effort = if self.is_page { Effort::Page } else { own };
                 }
                 if let Some(cursor) = after {

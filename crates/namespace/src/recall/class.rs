@@ -9,7 +9,9 @@ const MAX_ROWS: [usize; 2] = [2, 32];
 pub(crate) struct QueryClass(u8);
 
 impl QueryClass {
-    pub const COUNT: usize = 2 * (MAX_ROWS.len() + 1);
+    /// The queries that search only the nearest clusters, which no target binds. It is the last class.
+    pub const WITH_CLUSTER_SHARE: Self = Self(2 * (MAX_ROWS.len() as u8 + 1));
+    pub const COUNT: usize = Self::WITH_CLUSTER_SHARE.number() + 1;
 
     /// The class of a search for so many `rows`.
     pub fn new(rows: usize, is_filtered: bool) -> Self {
@@ -18,7 +20,7 @@ impl QueryClass {
     }
 
     /// A number below [`Self::COUNT`].
-    pub fn number(self) -> usize {
-        self.0.into()
+    pub const fn number(self) -> usize {
+        self.0 as usize
     }
 }

@@ -25,6 +25,8 @@ const TRUSTED_AUDITS: u64 = 32;
 
 /// Queries are counted by class, and after those come the ones whose answer was exact.
 const EXACT: usize = QueryClass::COUNT;
+/// The classes before this one are those that a target binds. This one is reported apart.
+const UNBOUND: usize = QueryClass::WITH_CLUSTER_SHARE.number();
 
 /// What an audit is evidence about.
 #[derive(Clone, Copy, Debug)]
@@ -116,11 +118,14 @@ impl Measurements {
     pub fn measured(&self, schema: &Schema) -> Vec<MeasuredRecall> {
         let describe = |(id, vector): (VectorId, &VectorAttribute)| {
             let (recall, audits) = self.known(id).map_or((None, 0), Attribute::measure);
+            let unbound = self.known(id).map(|it| it.learned.lock().classes[UNBOUND].clone());
+            let unbound = unbound.filter(|it| it.audits > 0);
             MeasuredRecall {
                 attribute: vector.name.clone(),
                 target: vector.target(),
                 recall,
                 audits,
+                with_cluster_share: unbound.map(|it| (rounded(it.recall.into()), it.audits)),
             }
         };
         schema.live_vectors().map(describe).collect()
@@ -138,7 +143,8 @@ impl Measurements {
     pub fn margin(&self, schema: &Schema) -> f64 {
         let of_attribute = |(id, vector): (VectorId, &VectorAttribute)| {
             let learned = self.known(id)?.learned.lock();
-            let trusted = learned.classes.iter().filter(|it| it.audits >= TRUSTED_AUDITS);
+            let trusted =
+                learned.classes[..UNBOUND].iter().filter(|it| it.audits >= TRUSTED_AUDITS);
             trusted.map(|it| f64::from(it.recall) - vector.target().share()).reduce(f64::min)
         };
         schema.live_vectors().filter_map(of_attribute).fold(1.0, f64::min)
@@ -191,14 +197,19 @@ impl Attribute {
         let mut learned = self.learned.lock();
         self.update_traffic(&mut learned);
         let (mut lost, mut audited_traffic, mut audits) = (0.0, 0.0, 0);
-        let classes = learned.classes.iter().zip(learned.traffic);
+        let classes = learned.classes[..UNBOUND].iter().zip(learned.traffic);
         for (evidence, traffic) in classes.filter(|(evidence, _)| evidence.audits > 0) {
             lost += traffic * (1.0 - evidence.recall);
             audited_traffic += traffic;
             audits += evidence.audits;
         }
-        let approximate_share = 1.0 - learned.traffic[EXACT] / learned.traffic.iter().sum::<f32>();
+        let approximate: f32 = learned.traffic[..UNBOUND].iter().sum();
+        let approximate_share = approximate / (approximate + learned.traffic[EXACT]);
         let recall = 1.0 - f64::from(approximate_share * lost / audited_traffic);
-        ((audited_traffic > 0.0).then(|| (recall * 1e3).round() / 1e3), audits)
+        ((audited_traffic > 0.0).then(|| rounded(recall)), audits)
     }
+}
+
+fn rounded(recall: f64) -> f64 {
+    (recall * 1e3).round() / 1e3
 }

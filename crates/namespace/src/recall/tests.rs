@@ -49,6 +49,18 @@ fn the_measured_recall_counts_each_class_by_its_traffic_and_exact_answers_too() 
 }
 
 #[test]
+fn queries_with_a_cluster_share_are_reported_apart_and_raise_no_alert() {
+    let (measurements, schema) = (Measurements::default(), schema(RecallTarget::DEFAULT));
+    serve(&measurements, QueryClass::new(10, false), 0.99, 1000);
+    let before = measurements.measured(&schema).remove(0);
+    serve(&measurements, QueryClass::WITH_CLUSTER_SHARE, 0.6, 1000);
+    let after = measurements.measured(&schema).remove(0);
+    assert_eq!((before.with_cluster_share, after.recall), (None, Some(0.99)));
+    assert!(matches!(after.with_cluster_share, Some((0.6, 32..))) && after.audits == before.audits);
+    assert!(measurements.margin(&schema) > 0.0 && measurements.lowest_recall() == Some(0.99));
+}
+
+#[test]
 fn the_margin_is_measured_against_the_target_once_there_are_enough_audits() {
     let (measurements, class) = (Measurements::default(), QueryClass::new(10, false));
     let margin = |target| (100.0 * measurements.margin(&schema(target))).round();

@@ -16,7 +16,7 @@ use freshet_cache::State as Cached;
 use freshet_governor::Tenant;
 use freshet_host::{Instant, Lane, Share};
 use freshet_model::request::Subquery;
-use freshet_model::{Error, Output, Projection, Query, VectorId};
+use freshet_model::{Effort, Error, Output, Projection, Query, Ranking, VectorId};
 use freshet_search::{Search, Snapshot};
 use freshet_storage::errors::unavailable;
 use parking_lot::Mutex;
@@ -115,11 +115,15 @@ pub(crate) fn consider_part(
 
 /// The class of a query that ranks by `ANN`.
 pub(super) fn class_of(query: &Query) -> QueryClass {
-    let rows = match query.output {
-        Output::Rows { offset, limit, .. } => offset.saturating_add(limit),
-        _ => 0,
+    let Output::Rows { ranking, offset, limit, .. } = &query.output else {
+        return QueryClass::new(0, query.filter.is_some());
     };
-    QueryClass::new(rows, query.filter.is_some())
+    match ranking.ungrouped() {
+        Ranking::Nearest { effort: Effort::NearestClusters(_), .. } => {
+            QueryClass::WITH_CLUSTER_SHARE
+        }
+        _ => QueryClass::new(offset.saturating_add(*limit), query.filter.is_some()),
+    }
 }
 
 fn can_audit(replica: &Replica) -> bool {

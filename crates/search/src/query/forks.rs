@@ -9,7 +9,7 @@ use crate::filter::Matches;
 /// The segments that have the vector, with their matching rows.
 pub(super) type Segments<'a> = [(&'a Index, &'a Matches<'a>)];
 
-/// The forks of one search, each with the number of its segment.
+/// The forks of one search, each with the number of its segment. Those ascend.
 pub(super) struct Forks(Vec<(usize, Nearest)>);
 
 impl Forks {
@@ -20,7 +20,7 @@ impl Forks {
         segments: &Segments<'_>,
         reader: &Reader,
     ) -> Result<Option<Self>, ReadError> {
-        let is_large = |at: &usize| Nearest::is_large(segments[*at].0, segments[*at].1);
+        let is_large = |at: &usize| search.is_worth_fork(segments[*at].0, segments[*at].1);
         let numbers = Vec::from_iter((0..segments.len()).filter(is_large).skip(1));
         if numbers.is_empty() {
             return Ok(None);
@@ -29,7 +29,9 @@ impl Forks {
         let others = forks.iter_mut().map(|(number, fork)| (Some(*number), fork));
         let new_reader = reader.for_other_threads();
         let results = helpers.map([(None, search)].into_iter().chain(others), |(only, search)| {
-            let is_its = |number| only.map_or(!numbers.contains(&number), |only| only == number);
+            let is_its = |number| {
+                only.map_or_else(|| numbers.binary_search(&number).is_err(), |only| only == number)
+            };
             search_some(search, is_its, segments, &new_reader())
         });
         for result in results {
@@ -47,7 +49,12 @@ impl Forks {
         reader: &Reader,
     ) -> Result<(), ReadError> {
         // Once it is through its own segments this does nothing, whichever forks are left.
-        search_some(search, |number| self.0.iter().all(|it| it.0 != number), segments, reader)?;
+        search_some(
+            search,
+            |number| self.0.binary_search_by_key(&number, |it| it.0).is_err(),
+            segments,
+            reader,
+        )?;
         while let Some((only, fork)) = self.0.last_mut() {
             search_some(fork, |number| number == *only, segments, reader)?;
             self.0.pop().into_iter().for_each(|(_, fork)| search.absorb(fork));

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_governor::release;
 use freshet_model::request::limits::MAX_QUERY_ROWS;
-use freshet_model::{Effort, Field, Filter, Id, Output, Projection, Query, Ranking, Row, Scalar};
+use freshet_model::{Field, Filter, Id, Output, Projection, Query, Ranking, Row, Scalar};
 
 use super::best_first::{BestFirst, among};
 use super::rows::ResultPage;
@@ -168,7 +168,7 @@ impl Staged {
 }
 
 fn is_approximate(ranking: &Ranking) -> bool {
-    matches!(ranking, Ranking::Nearest { effort: Effort::Target(_), .. })
+    matches!(ranking, Ranking::Nearest { effort, .. } if effort.may_miss())
 }
 
 /// What reading `rows` was charged.

@@ -1,5 +1,6 @@
 //! Searches compared with brute force.
 
+mod cluster_share;
 mod crowded;
 mod exactness;
 mod fixed_rotation;

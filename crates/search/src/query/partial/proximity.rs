@@ -23,7 +23,7 @@ pub(super) fn bounded_vector(query: &Query) -> Option<(VectorId, &Vector)> {
                 Ranking::Nearest {
                     attribute,
                     vector,
-                    effort: Effort::Target(_) | Effort::Page,
+                    effort: Effort::Target(_) | Effort::NearestClusters(_) | Effort::Page,
                     after: None,
                 },
             ..

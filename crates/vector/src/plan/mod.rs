@@ -1,11 +1,13 @@
-//! The order in which a search scores the matching rows of its segments. It leaves none out.
+//! The order in which a search scores the matching rows of its segments. It leaves none out, unless
+//! the query asks for a [share](freshet_model::ClusterShare) of the clusters.
 //!
 //! Rows that share a rare word or a name lie in unrelated clusters, and nothing in the nearest clusters
 //! points to them. So no rule for stopping early holds on all data (journal/bugs/starting_effort.md).
 //!
 //! The order only saves time. The clusters nearest the query go first, since the rows that they have
-//! rule out most others cheaply. The rest follow [as they are stored](crate::tiles), so that codes which
-//! are not in memory can pass through a window.
+//! rule out most others cheaply. The rest follow [tile by tile](order).
+
+mod order;
 
 use std::ops::Range;
 
@@ -17,13 +19,15 @@ use crate::kernels::list_bits;
 use crate::ranking::least;
 use crate::recycled::Recycled;
 use crate::target::Target;
-use crate::tiles::{SCORED, STRIP_WORDS};
+use crate::tiles::{LEFT_OUT, STRIP_WORDS};
+use crate::top_k::TopK;
 
 /// One in so many of each segment's clusters goes first, within these bounds, and the query's [home](crate::home).
 const CLUSTERS_PER_NEAREST: usize = 24;
 const MIN_NEAREST_CLUSTERS: usize = 4;
 const MAX_NEAREST_CLUSTERS: usize = 16;
-/// Fewer do if they have about this many matches.
+/// Fewer do if they have about this many matches. Segments whose tiles take turns share
+/// this number and the least, by their matches.
 const ENOUGH_NEAREST_MATCHES: usize = 4096;
 /// Up to this many matches in a segment, or one in so many of its rows, cost less to score from
 /// a list than cluster by cluster.
@@ -48,21 +52,21 @@ pub enum Kind {
 struct Step {
     kind: Kind,
     target: usize,
-    /// The distance of the target's nearest centroid, if that is known.
+    /// The distance of its nearest centroid, if that is known.
     nearness: f32,
     /// The places of its items, and of their distances.
     items: Range<usize>,
     distances: Range<usize>,
 }
 
-/// Some ascending rows of one target, or some of its strips.
+/// Some ascending rows of one target, or some of its strips, which ascend within each tile.
 #[derive(Clone, Copy)]
 pub struct Items<'p> {
     pub kind: Kind,
     pub target: usize,
     pub numbers: &'p [u32],
     /// The squared distance of each row's centroid. Strips have one for every cluster of the segment,
-    /// which is infinite if it has no match, or else [`SCORED`] if it went first.
+    /// which is infinite if it has no match, or else [`LEFT_OUT`] if it went first.
     pub distances: &'p [f32],
 }
 
@@ -81,6 +85,8 @@ pub struct Plan {
     numbers: Vec<u32>,
     distances: Vec<f32>,
     start: Start,
+    /// Roughly those of all the targets.
+    matches: usize,
     /// The items of the target that is being added, and their distances.
     listed: Vec<u32>,
     measured: Vec<f32>,
@@ -89,15 +95,20 @@ pub struct Plan {
 
 impl Plan {
     /// Starts afresh. If blocks are missing, it still shows which codes the search will need.
-    pub fn make(&mut self, targets: &[Target<'_>]) -> Result<(), ReadError> {
+    pub fn make(&mut self, targets: &[Target<'_>], best: &TopK) -> Result<(), ReadError> {
         self.steps.clear();
         self.numbers.clear();
         self.distances.clear();
+        self.matches = targets.iter().map(|target| target.matches).sum();
         let mut round = Round::default();
         for (number, target) in targets.iter().enumerate() {
             round.attempt(self.add(number, target))?;
         }
-        self.steps.sort_unstable_by_key(|step| (step.kind, step.nearness.to_bits(), step.target));
+        if let Some(share) = best.cluster_share {
+            self.keep_nearest_clusters(share, best.count);
+        }
+        self.order_tiles(targets);
+        self.steps.sort_unstable_by_key(|it| (it.kind, it.nearness.to_bits(), it.items.start));
         round.finish()
     }
 
@@ -180,10 +191,11 @@ impl Plan {
         let distances = &mut self.distances[clusters];
         self.listed.iter().zip(&self.measured).for_each(|(&at, &it)| distances[at as usize] = it);
         let mut nearest = Recycled::default();
-        let enough = ENOUGH_NEAREST_MATCHES * distances.len() / target.matches;
+        let matches = if target.lacks_bulk() { target.matches } else { self.matches };
+        let fewest = (MIN_NEAREST_CLUSTERS * target.matches).div_ceil(matches);
         let most = (distances.len() / CLUSTERS_PER_NEAREST)
-            .min(enough)
-            .clamp(MIN_NEAREST_CLUSTERS, MAX_NEAREST_CLUSTERS);
+            .min(ENOUGH_NEAREST_MATCHES * distances.len() / matches)
+            .clamp(fewest, MAX_NEAREST_CLUSTERS);
         least(distances, most, &mut nearest);
         // Without groups, the home is the nearest cluster of all.
         if is_sifted
@@ -198,7 +210,7 @@ impl Plan {
         self.listed.clear();
         self.measured.clear();
         for &cluster in nearest.iter() {
-            let distance = std::mem::replace(&mut distances[cluster as usize], SCORED);
+            let distance = std::mem::replace(&mut distances[cluster as usize], LEFT_OUT);
             let Range { start, end } = target.index.rows_of(cluster);
             let rows = start as usize..end as usize;
             self.words.clear();
