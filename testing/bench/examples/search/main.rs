@@ -66,6 +66,9 @@ struct Options {
     /// Each of these is measured in turn.
     #[arg(long, value_delimiter = ',', default_value = "10")]
     top_k: Vec<usize>,
+    /// Search only this share of the clusters.
+    #[arg(long)]
+    cluster_share: Option<f64>,
     /// Queries in each class.
     #[arg(long, default_value_t = 200)]
     samples: usize,

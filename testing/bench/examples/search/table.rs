@@ -71,6 +71,7 @@ pub struct Table {
     /// What a cold open would have fetched.
     pub fronts: Arc<Blocks>,
     has_text: bool,
+    cluster_share: Option<f64>,
 }
 
 impl Table {
@@ -136,7 +137,15 @@ impl Table {
         .append(schema, &chunks?, &mut IdLookups::unbounded(), &reader)?;
         let block_maps = Arc::new(BlockMaps::new(&blocks));
         let has_text = options.text_bytes > 0;
-        Ok(Self { data, snapshot, blocks, block_maps, fronts, has_text })
+        Ok(Self {
+            data,
+            snapshot,
+            blocks,
+            block_maps,
+            fronts,
+            has_text,
+            cluster_share: options.cluster_share,
+        })
     }
 
     /// The query that a client would make, with `ANN` or `kNN` as its `kind`.
@@ -153,8 +162,10 @@ impl Table {
         };
         let name = &self.snapshot.schema().vectors.last().context("no vector")?.name;
         let returned = if self.has_text { r#","include_attributes":["text"]"# } else { "" };
+        let share = self.cluster_share.filter(|_| kind == "ANN");
+        let share = share.map_or(String::new(), |it| format!(r#","cluster_share":{it}"#));
         let body = format!(
-            r#"{{"rank_by":["{name}","{kind}",{vector:?}],"top_k":{top_k}{filters}{returned}}}"#
+            r#"{{"rank_by":["{name}","{kind}",{vector:?}],"top_k":{top_k}{filters}{returned}{share}}}"#
         );
         let (request, _) = freshet_api::parse_query(body.as_bytes())?;
         request.bind(self.snapshot.schema())?.pop().context("no query")
