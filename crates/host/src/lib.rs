@@ -3,6 +3,7 @@
 //! Protocol code reaches none of these directly, so the same code runs on a machine
 //! ([`Host::system`]) and, replayably, under simulation.
 
+mod apart;
 mod backoff;
 mod instant;
 mod machine;
@@ -23,6 +24,7 @@ use freshet_governor::{catch_panic, supervise};
 use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
 
+pub use apart::apart;
 pub use backoff::Backoff;
 pub use instant::Instant;
 pub use machine::{Lane, Machine};

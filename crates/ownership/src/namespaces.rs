@@ -7,7 +7,7 @@ use freshet_bucket::Bucket;
 use freshet_cache::{Cache, Load, Residency};
 use freshet_cluster::{Cluster, Incarnation};
 use freshet_governor::{Governor, Stage, Tenant};
-use freshet_host::{Account, Host, vital};
+use freshet_host::{Account, Host, apart, vital};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
     CopyRequest, Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Overview,
@@ -145,7 +145,7 @@ impl Namespaces {
     ) -> Result<QueryOutcome, Failure> {
         match self.registry.serving(&call.name) {
             Some(owned) => owned.for_request().query(call, request, false).await,
-            None => Box::pin(self.open_and_query(call, request)).await,
+            None => apart(|| self.open_and_query(call, request)).await,
         }
     }
 

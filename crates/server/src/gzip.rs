@@ -84,6 +84,7 @@ pub(crate) fn inflate(body: &[u8], memory: &mut BodyMemory) -> Result<Vec<u8>, E
 }
 
 /// Shows what a body inflates to without holding it all. [`inflate`] must have accepted the body.
+#[inline(never)]
 pub(crate) fn inflate_in_pieces(body: &[u8], mut visit: impl FnMut(&[u8])) {
     let (mut decoder, mut piece) = (MultiGzDecoder::new(Counted(body)), [0; 32 << 10]);
     while let Ok(length @ 1..) = decoder.read(&mut piece) {

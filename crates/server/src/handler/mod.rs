@@ -15,7 +15,7 @@ use std::time::Duration;
 use freshet_api as api;
 use freshet_cluster::{Cluster, Standing};
 use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
-use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop};
+use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, apart};
 use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
 use freshet_model::{Error, PurgeChange};
@@ -127,19 +127,19 @@ impl Owner {
         let mut work = Work { request, call, attempt, began, as_follower, share };
         // Boxed, they do not swell the future of every call between peers, pings and roll calls included.
         let reply = match request.operation {
-            Operation::Query => self.query(&work).boxed().await,
-            Operation::Part => self.part(&work).boxed().await,
+            Operation::Query => apart(|| self.query(&work)).await,
+            Operation::Part => apart(|| self.part(&work)).await,
             _ if let Some(holders) = request.held.as_deref() => {
-                share.scope(self.change_with_held_body(&work, *holders).boxed()).await
+                apart(|| share.scope(self.change_with_held_body(&work, *holders))).await
             }
             operation if operation.changes_state() => {
-                share.scope(self.change(&mut work).boxed()).await
+                apart(|| share.scope(self.change(&mut work))).await
             }
-            _ => share.scope(self.inspect(&work).boxed()).await,
+            _ => apart(|| share.scope(self.inspect(&work))).await,
         };
         let mut outcome = match reply {
             Ok(reply) if request.accepts_gzip && reply.body.len() > gzip::MIN_BYTES => {
-                Outcome::Replied(share.scope(compress(&self.host, reply, true)).boxed().await)
+                Outcome::Replied(apart(|| share.scope(compress(&self.host, reply, true))).await)
             }
             Ok(reply) => Outcome::Replied(reply),
             Err(failure) => failure.into(),
@@ -215,7 +215,7 @@ impl Owner {
         account: &Arc<Account>,
     ) -> Result<Reply, Failure> {
         let mut outcome = if work.as_follower {
-            self.namespaces.query_follower(call, query).boxed().await?
+            apart(|| self.namespaces.query_follower(call, query)).await?
         } else {
             self.namespaces.query(call, query).await?
         };
@@ -231,7 +231,7 @@ impl Owner {
         }
         // The text is charged to the account as it is written.
         let render = move || Facts::render_query(&outcome, form, id_labels);
-        let (body, facts) = Box::pin(self.host.compute(Lane::Query, render)).await;
+        let (body, facts) = apart(|| self.host.compute(Lane::Query, render)).await;
         // The rows are gone by now, and only their text is left.
         account.memory.resize(body.len() as u64).map_err(Error::from)?;
         Ok(Reply { is_covered: true, facts, ..Reply::ok(covered(body.into(), account.clone())) })
@@ -250,7 +250,7 @@ impl Owner {
         let reply = match request.operation {
             _ if may_be_abandoned => Err(Error::MayBeAbandoned.into()),
             operation if operation.is_write() => self.write(work, &mut facts).await,
-            _ => self.manage(work, &mut facts).boxed().await,
+            _ => apart(|| self.manage(work, &mut facts)).await,
         };
         if matches!(reply, Err(Failure::Error(Error::KeyRefused(_)))) {
             let note = async {
@@ -421,7 +421,7 @@ impl Owner {
             metered(&body, if gzipped { body.len() as u64 } else { 0 })
         };
         let lane = if is_write { Lane::Write } else { Lane::Query };
-        Box::pin(Share::new(*tenant, name.as_str()).scope(self.host.compute(lane, parse))).await
+        apart(|| Share::new(*tenant, name.as_str()).scope(self.host.compute(lane, parse))).await
     }
 
     /// A write held across a pause may have been resent elsewhere since, and then overwritten.

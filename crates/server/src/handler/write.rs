@@ -5,12 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_api as api;
 use freshet_governor::Reservation;
-use freshet_host::Lane;
+use freshet_host::{Lane, apart};
 use freshet_model::{CopyKind, CopyRequest, Error, WriteOutcome};
 use freshet_namespace::{Call, Failure, Identity, KeyOrigin};
 use freshet_ownership::Background;
 use freshet_storage::receipts::Refusal;
-use futures::FutureExt;
 
 use super::embedding::Embedder;
 use super::{Owner, Work};
@@ -34,7 +33,7 @@ impl Owner {
     pub(super) async fn write(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
         let (write, parsed) = match self.read_write(work, facts).await {
             Ok(read) => read,
-            Err(refusal) => return Err(self.refuse_unread(work, refusal).boxed().await),
+            Err(refusal) => return Err(apart(|| self.refuse_unread(work, refusal)).await),
         };
         let is_forbidden = matches!(&write, api::Write::Copy(it) if !work.request.may_copy(it));
         let payer = self.records.payer(work.request);
@@ -49,21 +48,22 @@ impl Owner {
         let outcome = match (refusal, write) {
             (refusal, api::Write::Copy(copy)) if copy.kind == CopyKind::Background => {
                 let copied =
-                    self.copy_in_background(work.request, (call, &copy), identity, refusal);
-                let (outcome, stamp) = copied.boxed().await?;
+                    || self.copy_in_background(work.request, (call, &copy), identity, refusal);
+                let (outcome, stamp) = apart(copied).await?;
                 finished_at = Some(stamp);
                 outcome
             }
             (refusal, api::Write::Copy(copy)) => {
-                namespaces.copy(call, &copy, identity, refusal).await?
+                apart(|| namespaces.copy(call, &copy, identity, refusal)).await?
             }
             // It may be an earlier attempt at this very write that reached the limit.
-            (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
+            (Some(refusal), _) => apart(|| namespaces.refuse(call, identity, refusal)).await?,
             (None, api::Write::Batch(batch)) => {
                 match namespaces.write(call, batch.clone(), identity).await {
                     Err(Failure::Error(Error::Unembedded(wanted))) => {
                         let mut embedder = Embedder::new(self, work);
-                        let outcome = embedder.write((call, identity), batch, wanted).boxed().await;
+                        let outcome =
+                            apart(|| embedder.write((call, identity), batch, wanted)).await;
                         usage = Some(embedder.usage);
                         facts.details().embedding_tokens = embedder.usage.embedding.map(|it| it.1);
                         outcome?
@@ -100,7 +100,7 @@ impl Owner {
         let request = work.request;
         let (mut write, parsed) = match request.operation {
             Operation::Write => self.parse(request, api::parse_write).await?,
-            _ => self.parse_other_copy(work).boxed().await?,
+            _ => apart(|| self.parse_other_copy(work)).await?,
         };
         match &mut write {
             api::Write::Batch(batch) => {
@@ -251,7 +251,7 @@ impl Owner {
         if max_namespaces.is_none() && max_namespace_bytes.is_none() {
             return Ok(None);
         }
-        match self.namespaces.size(&work.call).boxed().await {
+        match apart(|| self.namespaces.size(&work.call)).await {
             Ok(size) => {
                 let Some(limit) = max_namespace_bytes.map(|it| it.get()) else { return Ok(None) };
                 let is_full = size.logical_bytes >= limit;
@@ -261,7 +261,7 @@ impl Owner {
                 let Some(limit) = max_namespaces.map(|limit| limit.get() as usize) else {
                     return Ok(None);
                 };
-                let existing = listing::count(&self.namespaces, grant, limit).boxed().await?;
+                let existing = apart(|| listing::count(&self.namespaces, grant, limit)).await?;
                 let refusal = || exceeded("max_namespaces", limit as u64, "delete a namespace");
                 Ok((existing >= limit).then(refusal))
             }

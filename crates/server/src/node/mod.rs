@@ -12,7 +12,7 @@ use freshet_bucket::Bucket;
 use freshet_cache::Cache;
 use freshet_cluster::{Cluster, ClusterConfig, JoinError, Transport};
 use freshet_governor::Pool;
-use freshet_host::{Host, Instant};
+use freshet_host::{Host, Instant, apart};
 use freshet_model::{Error, Name, TenantId};
 use freshet_namespace::Settings;
 use freshet_ownership::Namespaces;
@@ -271,7 +271,7 @@ impl Node {
                 match authorized.describe(id, (name, *operation), head, body) {
                     Ok(request) if *operation == Operation::StartCopy => {
                         let end = LateRecord::new(&self.0.records, &record);
-                        let answer = async {
+                        let answer = || async {
                             match token.as_deref() {
                                 Some(token) if token.is_polled() => {
                                     self.0.background.poll(request, token, head.uri.path()).await
@@ -284,15 +284,12 @@ impl Node {
                                 }
                             }
                         };
-                        Box::pin(answer).await.unwrap_or_else(|refusal| refusal)
+                        apart(answer).await.unwrap_or_else(|refusal| refusal)
                     }
                     Ok(request) if operation.changes_state() => {
-                        Box::pin(self.changes().make(
-                            request,
-                            head,
-                            token.as_deref(),
-                            (arrival, sender),
-                        ))
+                        apart(|| {
+                            self.changes().make(request, head, token.as_deref(), (arrival, sender))
+                        })
                         .await
                     }
                     Ok(ref request) => match self.0.router.route(request, arrival).await {
@@ -308,22 +305,22 @@ impl Node {
             Endpoint::QueryAcross => {
                 let arrival = Arrival { connected, received };
                 let named = &mut record.namespaces;
-                Box::pin(self.query_across(id, &authorized, (head, body), arrival, named)).await
+                apart(|| self.query_across(id, &authorized, (head, body), arrival, named)).await
             }
-            Endpoint::List => Box::pin(self.list(grant, head)).await.unwrap_or_else(Reply::from),
+            Endpoint::List => apart(|| self.list(grant, head)).await.unwrap_or_else(Reply::from),
             Endpoint::Prefixes => {
                 Reply::ok(freshet_api::render_prefixes(&self.0.keys.prefix_holders()))
             }
             Endpoint::Backups => {
-                Box::pin(listing::backups(self.namespaces())).await.unwrap_or_else(Reply::from)
+                apart(|| listing::backups(self.namespaces())).await.unwrap_or_else(Reply::from)
             }
-            Endpoint::Status => Reply::ok(Box::pin(status::gather(host, self.cluster())).await),
+            Endpoint::Status => Reply::ok(apart(|| status::gather(host, self.cluster())).await),
         };
         // A reply that there is no room for was still made, and may have been slow.
         let facts = std::mem::take(&mut reply.facts);
         let mut reply = self.cover(reply, &authorized).unwrap_or_else(Reply::from);
         if let Some(record) = record.close(&reply, facts) {
-            reply = Box::pin(self.0.records.secure(record, reply)).await;
+            reply = apart(|| self.0.records.secure(record, reply)).await;
         }
         if let Some(location) = reply.location.as_mut().filter(|_| grant.tenant_id.is_some()) {
             *location = TenantId::remove_all_from(location).into();

@@ -24,9 +24,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Role, Standing, View, Way};
-use freshet_host::{Instant, Machine};
+use freshet_host::{Instant, Machine, apart};
 use freshet_model::Name;
-use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 
@@ -117,7 +116,7 @@ impl Router {
                 route.as_ref().filter(|it| may_spread && !it.set.followers.is_empty())
             {
                 may_spread = false;
-                match self.ask_replicas(request, &progress, route, &view).boxed().await {
+                match apart(|| self.ask_replicas(request, &progress, route, &view)).await {
                     Some(reply) => break reply,
                     None => progress.start_afresh_if_cut_short(host.now()),
                 }
@@ -135,7 +134,7 @@ impl Router {
             match progress.after(outcome, host.now(), || self.is_hopeless(&request.name)) {
                 Next::Reply(reply) => break reply,
                 Next::Retry => {}
-                Next::BackOff(pause) => Box::pin(self.back_off(pause, &view)).await,
+                Next::BackOff(pause) => apart(|| self.back_off(pause, &view)).await,
             }
             metrics::counter!("freshet_router_retries_total").increment(1);
         };
@@ -253,7 +252,7 @@ impl Router {
                     let Some(second) = runner_up().filter(|node| !is_hopeless(*node)) else {
                         return refusal;
                     };
-                    return Box::pin(ask(second)).await.or(refusal);
+                    return apart(|| ask(second)).await.or(refusal);
                 }
                 Err(_) => peers.lock().note_no_reply(choice.node, began.now, host.now()),
             }
@@ -264,7 +263,7 @@ impl Router {
         };
         progress.is_hedged.store(true, Ordering::Relaxed);
         let is_answer = |reply: &Option<Reply>| reply.as_ref().is_some_and(|it| it.status != 429);
-        let (reply, winner) = match select(first, Box::pin(ask(second))).await {
+        let (reply, winner) = match select(first, apart(|| ask(second))).await {
             Either::Left((reply, _)) if is_answer(&reply) => (reply, "first"),
             Either::Right((reply, _)) if is_answer(&reply) => (reply, "second"),
             Either::Left((refusal, second)) => (second.await.or(refusal), "second"),
@@ -316,10 +315,10 @@ impl Router {
             return Outcome::Unavailable("the bucket is unreachable".into());
         }
         if !progress.silent.lock().is_empty() {
-            return self.resend(request, progress, target, view).boxed().await;
+            return apart(|| self.resend(request, progress, target, view)).await;
         }
         if progress.is_hedged.load(Ordering::Relaxed) {
-            return self.send_and_probe(request, progress, target, view).boxed().await;
+            return apart(|| self.send_and_probe(request, progress, target, view)).await;
         }
         let outcome = self.send(request, progress, target, view).await;
         progress.note_silence(target.node, &outcome);
@@ -406,7 +405,7 @@ impl Router {
         let way = (!is_local).then(|| cluster.way_to(target.node));
         let change_held_since = request.operation.changes_state().then_some(progress.connected);
         let mut sending = pin!(match way {
-            None => Either::Left(self.owner.attempt(request, attempt, progress.received).boxed()),
+            None => Either::Left(apart(|| self.owner.attempt(request, attempt, progress.received))),
             Some(way) => Either::Right(relay::send(
                 cluster,
                 request,
@@ -420,7 +419,7 @@ impl Router {
             Err(_) => tokio::select! {
                 biased;
                 outcome = sending => outcome,
-                outcome = self.give_up(request, progress, (target.node, way), now..limit).boxed() => outcome,
+                outcome = apart(|| self.give_up(request, progress, (target.node, way), now..limit)) => outcome,
             },
         };
         if request.operation.searches() && self.is_cut_short(&outcome, target.node) {
@@ -471,7 +470,8 @@ impl Router {
 
     /// Without the roster we would not hear of a silent node's eviction.
     async fn is_waiting_in_vain(&self, node: Incarnation) -> bool {
-        self.owner.cluster.is_in_outage() && !Deaths(&self.owner).is_alive(node).boxed().await
+        self.owner.cluster.is_in_outage()
+            && !apart(|| async move { Deaths(&self.owner).is_alive(node).await }).await
     }
 
     /// Whether an attempt at `node` came to nothing although all is well. A stopping node waits only
