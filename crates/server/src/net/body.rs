@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_host::apart;
 use freshet_model::Error;
 use http::StatusCode;
 use http_body_util::BodyExt;
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::http::Http;
 use crate::limits::BodyMemory;
 use crate::reply::Reply;
 
@@ -25,8 +27,25 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 /// For a connection beyond its key's share, which meanwhile takes the place of another key's.
 const BRIEF_DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// As [`read`], for a change that may have been on its way for `elapsed` already.
-pub(super) async fn read_change(
+/// The body of the request in hand. If that is a change, it may have been on its way for `elapsed` already.
+pub(super) async fn receive(
+    http: &mut Http,
+    memory: &mut BodyMemory,
+    elapsed: Option<Duration>,
+) -> Result<Bytes, Reply> {
+    if elapsed.is_none_or(|it| it <= MAX_CHANGE_TIME)
+        && let Some(body) = http.arrived_body()
+    {
+        memory.grow_to(body.len())?;
+        return Ok(body);
+    }
+    match elapsed {
+        Some(elapsed) => apart(|| read_change(http, memory, elapsed)).await,
+        None => apart(|| read(http, memory)).await,
+    }
+}
+
+async fn read_change(
     body: &mut (impl Body<Data = Bytes> + Unpin),
     memory: &mut BodyMemory,
     elapsed: Duration,
@@ -39,7 +58,7 @@ fn too_slow() -> Reply {
     Reply::refusal(StatusCode::REQUEST_TIMEOUT, "the body came too slowly")
 }
 
-pub(super) async fn read(
+async fn read(
     body: &mut (impl Body<Data = Bytes> + Unpin),
     memory: &mut BodyMemory,
 ) -> Result<Bytes, Reply> {
@@ -69,14 +88,11 @@ pub(super) async fn read(
     Ok(whole.into())
 }
 
-/// Throws away the rest of a refused body. Most clients send all of it before they read, and
-/// would see a reset connection instead of the refusal.
-pub(super) fn discard(mut body: Incoming, is_over_limit: bool) {
-    if !body.is_end_stream() {
-        let drain = async move { while let Some(Ok(_)) = body.frame().await {} };
-        let limit = if is_over_limit { BRIEF_DISCARD_TIMEOUT } else { DISCARD_TIMEOUT };
-        tokio::spawn(timeout(limit, drain));
-    }
+/// Throws away the rest of a refused body, and says whether its end came in time. Most clients send all of it
+/// before they read, and would see a reset connection instead of the refusal.
+pub(super) async fn discard(http: &mut Http, is_over_limit: bool) -> bool {
+    let limit = if is_over_limit { BRIEF_DISCARD_TIMEOUT } else { DISCARD_TIMEOUT };
+    matches!(timeout(limit, http.discard_body()).await, Ok(Ok(())))
 }
 
 #[cfg(test)]

@@ -1,18 +1,15 @@
 //! What is known of one connection, and when it has stayed too long.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use freshet_host::Instant;
 use freshet_model::Error;
-use futures::FutureExt;
-use futures::future::BoxFuture;
-use hyper::upgrade::OnUpgrade;
 use parking_lot::Mutex;
 
 use super::body::{GRACE, SLOWEST_BYTES_PER_SECOND};
 use super::threads::{Lookout, take_turns_as};
-use super::{Binding, peer};
 use crate::keys::quotas::CountedConnection;
 use crate::keys::{Grant, KeyId};
 use crate::sender::Sender;
@@ -43,7 +40,8 @@ pub(super) struct Connection {
     /// The earliest that the client can have connected.
     pub(super) opened: Instant,
     pub(super) sender: Sender,
-    binding: Binding,
+    /// It is to take no request after the one in hand.
+    pub(super) is_ending: AtomicBool,
     lookout: Lookout,
     state: Mutex<State>,
 }
@@ -60,8 +58,6 @@ struct State {
     /// The key of its last request, while it is counted.
     key: Option<KeyId>,
     is_over_limit: bool,
-    /// Runs once HTTP has ended; gives the rest of the connection's life if the peer is genuine.
-    peer: Option<BoxFuture<'static, Option<BoxFuture<'static, ()>>>>,
 }
 
 /// The time between two requests, in which the reply to the first goes out.
@@ -94,13 +90,7 @@ impl Lull {
 }
 
 impl Connection {
-    pub(super) fn new(
-        opened: Instant,
-        binding: Binding,
-        lookout: Lookout,
-        sender: Sender,
-        now: Instant,
-    ) -> Self {
+    pub(super) fn new(opened: Instant, lookout: Lookout, sender: Sender, now: Instant) -> Self {
         let state = State {
             lull: Some(Lull::new(now, 0)),
             ready_since: now,
@@ -108,24 +98,13 @@ impl Connection {
             counted: None,
             key: None,
             is_over_limit: false,
-            peer: None,
         };
-        Self { opened, sender, binding, lookout, state: Mutex::new(state) }
-    }
-
-    /// Runs `change` only for as long as its client has not hung up, since it may then have moved on.
-    /// hyper alone would miss a hang-up that comes behind bytes which it has yet to parse.
-    pub(super) async fn while_connected<T>(&self, change: impl Future<Output = T>) -> Option<T> {
-        // This lets hyper read the socket again, and drop the request if it finds the end there.
-        self.lookout.recheck();
-        tokio::task::yield_now().await;
-        if self.lookout.has_hung_up() {
-            return None;
-        }
-        tokio::select! {
-            biased;
-            () = self.lookout.hung_up() => None,
-            outcome = change => Some(outcome),
+        Self {
+            opened,
+            sender,
+            is_ending: AtomicBool::new(false),
+            lookout,
+            state: Mutex::new(state),
         }
     }
 
@@ -144,12 +123,6 @@ impl Connection {
     /// The earliest that the request in hand can have begun.
     pub(super) fn ready_since(&self) -> Instant {
         self.state.lock().ready_since
-    }
-
-    /// Once HTTP has ended: the rest of the connection's life, if it has become a genuine peer's.
-    pub(super) async fn into_peer_link(self) -> Option<BoxFuture<'static, ()>> {
-        let handshake = self.state.into_inner().peer?;
-        handshake.await
     }
 
     /// Notes that a request has shown a key of `tenant`. If it is the first to, `count` may refuse.
@@ -187,10 +160,6 @@ impl Connection {
     /// Whether its key has no place for it, so that it should be closed.
     pub(super) fn is_over_limit(&self) -> bool {
         self.state.lock().is_over_limit
-    }
-
-    pub(super) fn become_peer(&self, upgrade: OnUpgrade, called: peer::Called) {
-        self.state.lock().peer = Some(peer::accept(upgrade, self.binding, called).boxed());
     }
 
     pub(super) fn has_overstayed(&self, now: Instant, sweep: Sweep) -> bool {

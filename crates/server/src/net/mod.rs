@@ -4,6 +4,8 @@
 mod body;
 mod connection;
 mod connection_state;
+mod dormant;
+mod http;
 mod listener;
 mod lobby;
 mod peer;

@@ -3,18 +3,13 @@
 //! An open socket acknowledges the byte, and a closed one answers with a reset. Every reply begins with
 //! the same bytes, so the client notices nothing. Behind a proxy, only the proxy's socket is tested.
 
-use std::io::{self, IoSlice};
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, sleep};
 
-use super::Io;
 use super::threads::Lookout;
 use crate::sender::Probe;
 
@@ -26,18 +21,21 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// How many bytes of the prefix go ahead of the next reply. Only the connection's task uses it.
 #[derive(Default)]
-struct Lead {
+pub(super) struct Lead {
     wanted: AtomicUsize,
     /// These are with the kernel.
     flushed: AtomicUsize,
 }
 
-/// A stream that sends those bytes when hyper flushes it, as it does on each of its turns, and then
-/// leaves them out of the reply.
-pub(super) struct ProbedIo {
-    io: Box<dyn Io>,
-    lead: Arc<Lead>,
-    written: usize,
+impl Lead {
+    /// What the connection is to have sent, which it then leaves out of the reply.
+    pub(super) fn wanted(&self) -> &'static [u8] {
+        PREFIX.get(..self.wanted.load(Relaxed)).unwrap_or_default()
+    }
+
+    pub(super) fn note_flushed(&self, bytes: usize) {
+        self.flushed.store(bytes, Relaxed);
+    }
 }
 
 pub(super) struct SocketProbe {
@@ -45,14 +43,9 @@ pub(super) struct SocketProbe {
     lookout: Lookout,
 }
 
-impl ProbedIo {
-    pub(super) fn new(io: Box<dyn Io>) -> Self {
-        Self { io, lead: Arc::default(), written: 0 }
-    }
-
-    /// It may be used between the end of a request's body and the start of its reply.
-    pub(super) fn probe(&self, lookout: Lookout) -> SocketProbe {
-        SocketProbe { lead: self.lead.clone(), lookout }
+impl SocketProbe {
+    pub(super) fn new(lead: Arc<Lead>, lookout: Lookout) -> Self {
+        Self { lead, lookout }
     }
 }
 
@@ -79,63 +72,5 @@ impl Probe for SocketProbe {
             sleep(MIN_POLL_INTERVAL.max(began.elapsed() / 4)).await;
         }
         false
-    }
-}
-
-impl AsyncWrite for ProbedIo {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        if self.written == 0 {
-            return Pin::new(&mut self.io).poll_write_vectored(context, slices);
-        }
-        // hyper flushes only when it has written all that it has, so this is the start of a reply.
-        let sent = &PREFIX[..std::mem::take(&mut self.written)];
-        self.lead.flushed.store(0, Relaxed);
-        match slices.iter().find(|slice| !slice.is_empty()) {
-            Some(head) if head.starts_with(sent) => Poll::Ready(Ok(sent.len())),
-            _ => Poll::Ready(Err(io::Error::other("a reply did not begin as every reply does"))),
-        }
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.io.is_write_vectored()
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self { io, lead, written } = self.get_mut();
-        while let Some(rest @ [_, ..]) = PREFIX.get(*written..lead.wanted.load(Relaxed)) {
-            match ready!(Pin::new(&mut *io).poll_write(context, rest))? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                bytes => *written += bytes,
-            }
-        }
-        ready!(Pin::new(io).poll_flush(context))?;
-        lead.flushed.store(*written, Relaxed);
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.io).poll_shutdown(context)
-    }
-}
-
-impl AsyncRead for ProbedIo {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.io).poll_read(context, buffer)
     }
 }

@@ -1,21 +1,22 @@
 //! What the port answers: probes and metrics in every process, the API and the console in a node.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::LastPause;
-use freshet_host::{Host, Instant};
+use freshet_host::{Host, Instant, apart};
 use freshet_model::Error;
-use http::header::{CONNECTION, CONTENT_TYPE};
+use http::header::CONTENT_TYPE;
 use http::request::Parts as Head;
-use http::{HeaderValue, Method, Request, Response};
-use hyper::body::Incoming;
+use http::{HeaderValue, Method, Response, StatusCode};
 use parking_lot::Mutex;
 
 use super::connection_state::Connection;
+use super::http::Http;
 use super::tls::Tls;
 use super::{NetworkThreads, body, peer};
 use crate::authorized::Authorized;
@@ -43,6 +44,8 @@ pub struct ServerSettings {
 /// Joining takes about a second if the bucket is well.
 const MAX_WAIT_FOR_JOINING: Duration = Duration::from_secs(3);
 const JOINING_POLL: Duration = Duration::from_millis(10);
+/// A request whose body has come within this time is not checked against its key again.
+const KEY_CHECK_LASTS: Duration = Duration::from_micros(100);
 const OVER_LIMIT_FOR: Duration = Duration::from_millis(100);
 
 /// Built once, since that takes milliseconds and anyone may ask for it.
@@ -109,40 +112,43 @@ impl Site {
         self.process.get().map(|process| (process.called.last_pause)()).unwrap_or_default()
     }
 
+    /// Answers the request that `http` has in hand, unless its client hangs up.
     pub(super) async fn answer(
         &self,
-        request: Request<Incoming>,
+        head: &Head,
+        http: &mut Http,
         connection: &Connection,
-    ) -> Response<Bytes> {
-        let (head, mut body) = request.into_parts();
-        let mut response = match self.answer_at_once(&head) {
+    ) -> Option<Response<Bytes>> {
+        Some(match self.answer_at_once(head) {
             Some(denial) if denial.status().is_client_error() => {
-                self.record_refusal(&head, connection, denial)
+                self.record_refusal(head, connection, denial)
             }
             Some(response) => response,
-            None if head.uri.path() == peer::PATH => return self.upgrade(head, connection).await,
-            None => match self.answer_api(&head, &mut body, connection).await {
-                Ok(response) => response,
-                Err(refusal) => self.record_refusal(&head, connection, refuse(refusal)),
+            None if head.uri.path() == peer::PATH => match apart(|| self.joined()).await {
+                Some(_) => peer::switch_protocols(head),
+                None => not_ready().into_response(),
             },
-        };
-        body::discard(body, connection.is_over_limit());
-        let spent =
-            response.status().is_server_error() && self.last_pause().has_held(connection.opened);
+            None => match self.answer_api(head, http, connection).await {
+                Ok(response) => response?,
+                Err(refusal) => self.record_refusal(head, connection, refuse(refusal)),
+            },
+        })
+    }
+
+    /// Whether a reply with this `status` is to end its connection.
+    pub(super) fn is_last_reply(&self, status: StatusCode, connection: &Connection) -> bool {
+        let is_spent = status.is_server_error() && self.last_pause().has_held(connection.opened);
         let is_closing = self.closing.load(Relaxed);
         if is_closing {
             self.has_late_request.store(true, Relaxed);
         }
-        let is_unwanted = match response.status().as_u16() {
+        let is_unwanted = match status.as_u16() {
             202 | 429 => connection.is_over_limit(),
             // A revoked key's clients must not keep its tenant's places.
             401 => connection.is_counted(),
             _ => false,
         };
-        if spent || is_unwanted || is_closing || self.wants_room.load(Relaxed) {
-            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        }
-        response
+        is_spent || is_unwanted || is_closing || self.wants_room.load(Relaxed)
     }
 
     fn record_refusal(
@@ -205,47 +211,43 @@ impl Site {
         self.process.get()
     }
 
-    async fn upgrade(&self, head: Head, connection: &Connection) -> Response<Bytes> {
-        let Some(process) = self.joined().await else { return not_ready().into_response() };
-        peer::switch_protocols(head, |upgrade| {
-            connection.become_peer(upgrade, process.called.clone())
-        })
-    }
-
+    /// `None` if the client has hung up.
     async fn answer_api(
         &self,
         head: &Head,
-        body: &mut Incoming,
+        http: &mut Http,
         connection: &Connection,
-    ) -> Result<Response<Bytes>, Reply> {
-        // One that has been joining for so long is probably waiting for the bucket, as would the request.
-        let is_early = self.process.get().is_none();
-        if is_early && self.host.now() - self.opened > MAX_WAIT_FOR_JOINING {
-            return Err(not_ready());
-        }
-        let process = self.joined().await.ok_or_else(not_ready)?;
+    ) -> Result<Option<Response<Bytes>>, Reply> {
+        let (process, is_early) = match self.process.get() {
+            Some(process) => (process, false),
+            // One that has been joining for so long is probably waiting for the bucket, as would the request.
+            None if self.host.now() - self.opened > MAX_WAIT_FOR_JOINING => return Err(not_ready()),
+            None => (apart(|| self.joined()).await.ok_or_else(not_ready)?, true),
+        };
         let node = process.node.as_ref().ok_or_else(not_a_node)?;
-        let authorized = node.authorize(head)?;
-        self.admit(node, &authorized, head, connection, is_early).await?;
-        let mut memory = node.reserve_body(&authorized, head)?;
-        let body = if authorized.changes_state() {
-            body::read_change(body, &mut memory, self.host.now() - connection.ready_since()).await?
-        } else {
-            body::read(body, &mut memory).await?
-        };
-        // A body can take hours, in which its key may have been revoked or narrowed.
-        let authorized = node.check_key(head)?;
-        let changes_state = authorized.changes_state();
-        let serve =
-            node.serve(authorized, head, body, (connection.opened, Some(&connection.sender)));
-        if !changes_state {
-            return Ok(serve.await);
+        let (checked, mut authorized) = (self.host.now(), node.authorize(head)?);
+        match http
+            .unless_hung_up(pin!(self.admit(node, &authorized, head, connection, is_early)))
+            .await
+        {
+            Some(admitted) => admitted?,
+            None => return Ok(None),
         }
-        let hung_up = || {
-            let reason = "the client hung up; the write may or may not have been applied";
-            refuse(Error::Unsettled(reason.into()).into())
-        };
-        Ok(connection.while_connected(serve).await.unwrap_or_else(hung_up))
+        let mut memory = node.reserve_body(&authorized, head)?;
+        let elapsed =
+            authorized.changes_state().then(|| self.host.now() - connection.ready_since());
+        let body = body::receive(http, &mut memory, elapsed).await?;
+        // A body can take hours, in which its key may have been revoked or narrowed.
+        if self.host.now() - checked > KEY_CHECK_LASTS {
+            authorized = node.check_key(head)?;
+        }
+        // A client that has hung up may have moved on, and its change must not follow its next.
+        if authorized.changes_state() && http.has_hung_up().await {
+            return Ok(None);
+        }
+        let serve =
+            pin!(node.serve(authorized, head, body, (connection.opened, Some(&connection.sender))));
+        Ok(http.unless_hung_up(serve).await)
     }
 
     /// Holds a request to its key's limits. It `is_early` if it came before the node had joined.

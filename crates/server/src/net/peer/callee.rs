@@ -14,12 +14,12 @@ use freshet_format::encoding;
 use freshet_host::{Host, Instant};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use hyper::upgrade::OnUpgrade;
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
 use super::frame::{CallId, Inbox, Kind, Message, Outbox, microseconds};
 use super::handshake;
+use crate::net::dormant::Dormant;
 use crate::net::threads::Priority;
 use crate::net::{Binding, Io, NetworkThreads};
 
@@ -44,11 +44,11 @@ pub(in crate::net) struct Called {
 
 /// Checks who is calling. If it is a peer, gives the future that serves its link.
 pub(in crate::net) async fn accept(
-    upgrade: OnUpgrade,
+    io: Box<dyn Io>,
     binding: Binding,
     called: Called,
 ) -> Option<BoxFuture<'static, ()>> {
-    let handshake = handshake::accept(upgrade, binding, &called.secret);
+    let handshake = handshake::accept(io, binding, &called.secret);
     let Ok(Ok(io)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await else {
         metrics::counter!("freshet_peer_handshakes_failed_total").increment(1);
         return None;
@@ -76,9 +76,9 @@ impl Link {
         let (reading, writing) = tokio::io::split(io);
         tokio::select! {
             biased;
-            _ = self.read(reading) => {}
-            _ = self.outbox.write(writing) => {}
-            () = self.fall_silent() => {}
+            _ = Dormant::new(self.read(reading)) => {}
+            _ = Dormant::new(self.outbox.write(writing)) => {}
+            () = Dormant::new(self.fall_silent()) => {}
         }
         let running = std::mem::take(&mut *self.running.lock());
         drop(running);
@@ -104,7 +104,7 @@ impl Link {
                 late.insert(frame.call);
             }
             let Some(message) = frame.message else { continue };
-            let (call, late) = (message.call, late.remove(&message.call));
+            let (call, late) = (message.call, !late.is_empty() && late.remove(&message.call));
             match message.kind {
                 Kind::Call(Service::Forward) if late => {
                     metrics::counter!("freshet_peer_late_calls_total").increment(1);

@@ -33,21 +33,17 @@ pub(in crate::net) const PROTOCOL: &str = "freshet-peer/2";
 
 type Token = [u8; 32];
 
-/// Answers a request to upgrade, and passes the connection to come to `then`.
-pub(in crate::net) fn switch_protocols(
-    mut head: Head,
-    then: impl FnOnce(OnUpgrade),
-) -> Response<Bytes> {
+/// Answers a request to upgrade.
+pub(in crate::net) fn switch_protocols(head: &Head) -> Response<Bytes> {
     let offered = head.headers.get(UPGRADE).and_then(|list| list.to_str().ok()).unwrap_or_default();
     let ours = offered.split(',').any(|protocol| protocol.trim() == PROTOCOL);
     if !ours && offered.starts_with("freshet-peer/") {
         let reason = format!("written by a newer version, or by 0.1: this one speaks {PROTOCOL}");
         return Reply::refusal(StatusCode::UPGRADE_REQUIRED, &reason).into_response();
     }
-    let Some(upgrade) = head.extensions.remove::<OnUpgrade>().filter(|_| ours) else {
+    if !ours {
         return Reply::unauthorized().into_response();
-    };
-    then(upgrade);
+    }
     let mut response = Response::new(Bytes::new());
     *response.status_mut() = StatusCode::SWITCHING_PROTOCOLS;
     response.headers_mut().insert(CONNECTION, HeaderValue::from_static("upgrade"));
@@ -89,11 +85,10 @@ pub(super) async fn connect(
 
 /// The called end.
 pub(super) async fn accept(
-    upgrade: OnUpgrade,
+    mut io: Box<dyn Io>,
     binding: Binding,
     secret: &Secret,
 ) -> io::Result<Box<dyn Io>> {
-    let mut io = upgraded(upgrade).await?;
     let ours: Token = rand::random();
     let transcript = [receive(&mut io).await?, ours, binding];
     send(&mut io, &ours).await?;

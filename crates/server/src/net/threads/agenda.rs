@@ -217,6 +217,13 @@ impl<T, S> Agenda<T, S> {
         Some(Wake::Parked(self.leader))
     }
 
+    /// The watchdog has seen events that no thread has taken. A leader that is listening has been woken by
+    /// those, but may not have got a core. Unless it takes a step, the next look replaces it.
+    pub fn note_events(&mut self) -> Option<Wake> {
+        self.is_watched = true;
+        self.call_leader()
+    }
+
     /// If not, the watchdog may sleep until it is woken.
     pub fn is_watched(&self) -> bool {
         self.is_watched

@@ -11,6 +11,7 @@
 
 mod agenda;
 mod line;
+mod poller;
 mod pool;
 mod ready;
 mod socket;

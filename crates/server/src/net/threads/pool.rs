@@ -1,7 +1,7 @@
 //! The threads themselves, which do what the [`Agenda`] tells them, and their watchdog.
 
 use std::cell::Cell;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{
     AtomicBool, AtomicUsize,
@@ -13,20 +13,18 @@ use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
 use freshet_host::{Share, vital};
-use mio::{Events, Poll, Token, Waker};
+use mio::{Token, Waker};
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::agenda::{Agenda, Step, Wake};
+use super::poller::Poller;
 use super::ready::Place;
 use super::socket::Sockets;
 use super::time_slice;
 use super::timers::{MAX_SHORT_WAIT, Timers};
 
-/// The most events that a thread takes at once.
-const MAX_EVENTS: usize = 64;
 /// A leader that stays at one step is replaced after one to two of these. Each look is a wake-up, and
 /// at half of this they take 4% of the time of a node with tiny namespaces.
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
@@ -48,7 +46,7 @@ pub(super) struct Pool {
     pub arrivals: AtomicUsize,
     pub sockets: Arc<Sockets>,
     timers: Mutex<Timers>,
-    poller: Mutex<(Poll, Events)>,
+    poller: Poller,
     /// Wakes the thread that is waiting in the poller.
     listener: Waker,
     /// Each is set by its thread, before that first looks at the agenda.
@@ -59,14 +57,14 @@ pub(super) struct Pool {
 
 impl Pool {
     pub fn start(threads: usize) -> io::Result<Arc<Self>> {
-        let poll = Poll::new()?;
+        let poller = Poller::new()?;
         let pool = Arc::new(Self {
             agenda: Mutex::new(Agenda::new()),
             arrivals: AtomicUsize::new(0),
-            sockets: Sockets::new(poll.registry().try_clone()?),
-            listener: Waker::new(poll.registry(), WAKE_UP)?,
+            sockets: Sockets::new(poller.registry.try_clone()?),
+            listener: Waker::new(&poller.registry, WAKE_UP)?,
             timers: Mutex::default(),
-            poller: Mutex::new((poll, Events::with_capacity(MAX_EVENTS))),
+            poller,
             threads: vec![OnceLock::new(); threads],
             watchdog: OnceLock::new(),
             is_stopped: AtomicBool::new(false),
@@ -157,7 +155,7 @@ impl Pool {
                 Step::Task(task) => drop(catch_unwind(AssertUnwindSafe(|| task.run()))),
                 Step::Search(search) => drop(catch_unwind(AssertUnwindSafe(search))),
                 Step::Listen => self.listen(number),
-                Step::Poll => self.poll_at_once(number),
+                Step::Poll => self.poll(number, Some(Duration::ZERO)),
                 Step::Park => thread::park(),
             }
         }
@@ -167,41 +165,20 @@ impl Pool {
 
     /// Waits for the sockets' events, or for the next timer.
     fn listen(&self, number: usize) {
-        let mut poller = self.poller.lock();
-        let mut timeout = self.timers.lock().time_to_next();
-        // The poller would round this up to a millisecond. If the wait fails, we only come back sooner.
-        if let Some(wait) = timeout.filter(|wait| wait.as_millis() == 0) {
-            let mut events = [PollFd::new(poller.0.registry(), PollFlags::IN)];
-            let _ = rustix::event::poll(&mut events, Some(&wait.try_into().unwrap_or_default()));
-            timeout = Some(Duration::ZERO);
-        }
-        self.poll(number, &mut poller, timeout);
+        let timeout = self.timers.lock().time_to_next();
+        self.poll(number, timeout);
     }
 
-    /// If another thread has the poller, that takes the events.
-    fn poll_at_once(&self, number: usize) {
-        if let Some(mut poller) = self.poller.try_lock() {
-            self.poll(number, &mut poller, Some(Duration::ZERO));
-        }
-    }
-
-    /// Adds the tasks that were waiting for timers, or for the sockets' events, to the agenda.
-    fn poll(&self, number: usize, (poll, events): &mut (Poll, Events), timeout: Option<Duration>) {
-        if let Err(error) = poll.poll(events, timeout) {
-            // A process that was stopped and continued is interrupted.
-            return assert_eq!(error.kind(), ErrorKind::Interrupted, "the poller is open");
-        }
-        std::iter::from_fn(|| self.timers.lock().take_due()).for_each(drop);
+    /// Adds the tasks that were waiting for the sockets' events, or for timers, to the agenda.
+    fn poll(&self, number: usize, timeout: Option<Duration>) {
         let mut has_work_for_leader = false;
         IS_POLLING.set(true);
-        for event in &*events {
-            if event.token() != WAKE_UP {
-                self.sockets.notify(event);
-            } else {
-                has_work_for_leader = true;
-            }
-        }
+        self.poller.take_events(timeout, |event| match event.token {
+            WAKE_UP => has_work_for_leader = true,
+            _ => self.sockets.notify(event),
+        });
         IS_POLLING.set(false);
+        std::iter::from_fn(|| self.timers.lock().take_due()).for_each(drop);
         // Any thread that polls may get the leader's wake-up, and must then pass it on.
         if has_work_for_leader && !self.agenda.lock().is_leader(number) {
             self.wake(Wake::Listener);
@@ -216,7 +193,10 @@ impl Pool {
                 continue;
             }
             thread::sleep(WATCH_INTERVAL);
-            let wake = self.agenda.lock().watch();
+            let has_events = self.poller.has_events(Duration::ZERO);
+            let mut agenda = self.agenda.lock();
+            let wake = agenda.watch().or_else(|| has_events.then(|| agenda.note_events())?);
+            drop(agenda);
             wake.into_iter().for_each(|whom| self.wake(whom));
         }
     }

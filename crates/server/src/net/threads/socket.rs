@@ -14,12 +14,13 @@ use std::task::{Context, Poll};
 
 use foldhash::HashMap;
 use futures::task::AtomicWaker;
-use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use parking_lot::RwLock;
 use rustix::net::RecvFlags;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::poller::Event;
 
 /// A task that has read or written this much lets the others run, however fast its peer is.
 const MAX_BYTES_IN_A_TURN: usize = 256 << 10;
@@ -79,8 +80,7 @@ impl Lookout {
     /// Whether the other end has hung up, even if some of its bytes are still unread. This asks the
     /// kernel, which may know of an event that no thread has taken yet.
     pub fn has_hung_up(&self) -> bool {
-        self.readiness.has_ended.load(SeqCst)
-            || self.stream.upgrade().is_none_or(|stream| is_hung_up(&stream))
+        self.has_seen_hang_up() || self.stream.upgrade().is_none_or(|stream| is_hung_up(&stream))
     }
 
     /// Whether the other end has acknowledged every byte that was written.
@@ -88,13 +88,15 @@ impl Lookout {
         self.stream.upgrade().is_some_and(|stream| unacknowledged_bytes(&stream) == 0)
     }
 
-    /// Completes once the poller has seen a hang-up.
-    pub async fn hung_up(&self) {
-        let poll = |context: &mut Context<'_>| {
-            self.readiness.watcher.register(context.waker());
-            if self.readiness.has_ended.load(SeqCst) { Poll::Ready(()) } else { Poll::Pending }
-        };
-        std::future::poll_fn(poll).await
+    /// Whether the poller has seen a hang-up.
+    pub fn has_seen_hang_up(&self) -> bool {
+        self.readiness.has_ended.load(SeqCst)
+    }
+
+    /// Ready once it has.
+    pub fn poll_hang_up(&self, context: &Context<'_>) -> Poll<()> {
+        self.readiness.watcher.register(context.waker());
+        if self.has_seen_hang_up() { Poll::Ready(()) } else { Poll::Pending }
     }
 }
 
@@ -145,18 +147,17 @@ impl Sockets {
     }
 
     /// Wakes whoever waits for an event.
-    pub fn notify(&self, event: &Event) {
-        let Some(readiness) = self.readiness.read().get(&event.token()).cloned() else { return };
-        let has_ended = event.is_read_closed() || event.is_write_closed() || event.is_error();
+    pub fn notify(&self, Event { token, is_readable, is_writable, has_ended }: Event) {
+        let Some(readiness) = self.readiness.read().get(&token).cloned() else { return };
         if has_ended {
             readiness.has_ended.store(true, SeqCst);
             readiness.watcher.wake();
         }
-        if has_ended || event.is_readable() {
+        if has_ended || is_readable {
             readiness.read_events.fetch_add(1, SeqCst);
             readiness.reader.wake();
         }
-        if has_ended || event.is_writable() {
+        if has_ended || is_writable {
             readiness.writer.wake();
         }
     }

@@ -102,6 +102,18 @@ fn a_leader_that_stalls_is_replaced_and_comes_back_as_a_helper() {
     assert_eq!(step(agenda, 0).0, Step::Park);
 }
 
+#[test]
+fn a_leader_that_does_not_wake_for_its_events_is_replaced_and_one_that_does_is_not() {
+    let agenda = &mut idle();
+    assert_eq!([agenda.watch(), agenda.note_events()], [None, Some(Wake::Listener)]);
+    assert_eq!((step(agenda, 0).0, agenda.watch()), (Step::Listen, None));
+    assert_eq!(
+        [agenda.note_events(), agenda.watch()],
+        [Some(Wake::Listener), Some(Wake::Parked(2))]
+    );
+    assert_eq!([step(agenda, 2).0, step(agenda, 0).0], [Step::Listen, Step::Park]);
+}
+
 #[tokio::test]
 async fn short_waits_end_in_order_and_not_early_though_no_socket_has_an_event() {
     let threads = NetworkThreads::start(2).unwrap();
