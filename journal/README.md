@@ -123,6 +123,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [The allocator](allocator.md)
 - [Which thread runs a query](network-threads.md)
 - [Fewer wake-ups, and searches away from the sockets](search-threads.md)
+- [A shorter path from a request's first byte to its reply](short-path.md)
 - [A long search uses idle cores](idle-cores.md)
 - [A query's cost outside its search](query-overhead.md)
 - [Where the headline's CPU and its slowest queries go](headline-gap.md)

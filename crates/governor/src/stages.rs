@@ -50,6 +50,16 @@ impl Stages {
         self.1
     }
 
+    /// The microseconds of each stage, and then the restarts.
+    pub fn to_numbers(self) -> [u32; NAMES.len() + 1] {
+        std::array::from_fn(|index| *self.0.get(index).unwrap_or(&self.1))
+    }
+
+    /// The inverse of [`Self::to_numbers`].
+    pub fn from_numbers([stages @ .., restarts]: [u32; NAMES.len() + 1]) -> Self {
+        Self(stages, restarts)
+    }
+
     /// Each stage's name and time.
     pub fn milliseconds(&self) -> impl Iterator<Item = (&'static str, f64)> {
         NAMES.into_iter().zip(self.0.map(|it| f64::from(it) / 1e3))

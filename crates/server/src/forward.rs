@@ -68,11 +68,17 @@ pub(crate) struct Request {
 impl Request {
     /// The query that `call` is a task of.
     pub(crate) fn behind(call: &PartCall) -> Self {
+        let query = Self::query(call.name.clone(), call.tenant, call.text.body.clone());
+        Self { gzipped: call.text.gzipped, ..query }
+    }
+
+    /// A query that says nothing else.
+    pub(crate) fn query(name: Name, tenant: Tenant, body: Bytes) -> Self {
         Self {
             id: 0,
-            name: call.name.clone(),
+            name,
             operation: Operation::Query,
-            tenant: call.tenant,
+            tenant,
             api_key: None,
             grant: None,
             billed_key: None,
@@ -86,10 +92,41 @@ impl Request {
             probes: None,
             step: None,
             lists_ids: false,
-            gzipped: call.text.gzipped,
+            gzipped: false,
             accepts_gzip: false,
-            body: call.text.body.clone(),
+            body,
         }
+    }
+
+    /// Whether it is a query that can be [packed](crate::packed). Every field is named, so that a new one is not lost there.
+    pub(crate) fn is_plain_query(&self) -> bool {
+        let Self {
+            id: _,
+            name: _,
+            tenant: _,
+            retry_count: _,
+            lists_ids: _,
+            gzipped: _,
+            accepts_gzip: _,
+            body: _,
+            // No owner is sent this, or looks at these in a query.
+            api_key: _,
+            idempotency_key: _,
+            is_key_random: _,
+            was_deferred: _,
+            is_token_old: _,
+            operation: Operation::Query,
+            grant: None,
+            billed_key: None,
+            starts: None,
+            held: None,
+            probes: None,
+            step: None,
+        } = self
+        else {
+            return false;
+        };
+        true
     }
 
     /// An attempt at the copy in the background that this request starts or polls, and that has this `key`.

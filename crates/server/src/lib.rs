@@ -41,6 +41,7 @@ mod model_query;
 mod models;
 pub mod net;
 mod node;
+mod packed;
 mod records;
 mod reply;
 mod routing;

@@ -5,13 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_cluster::{Callee, Detour, Incarnation, Service, Wire};
-use freshet_host::{Instant, Machine};
+use freshet_host::{Instant, Machine, apart};
 use freshet_model::Error;
 use freshet_namespace::{PartCall, PartReply};
 
 use super::{InFlight, Node};
 use crate::forward::{Message, Outcome, Request, Steps};
 use crate::handler::holder;
+use crate::packed;
 use crate::status::{Report, Traffic};
 
 /// No limit on connections bounds the requests that peers pass on. So once this many requests are in
@@ -29,15 +30,15 @@ impl Callee for Node {
         }
         drop(view);
         if let Some(detour) = Detour::asked_by(&body) {
-            return Box::pin(self.pass_on(service, detour)).await;
+            return apart(|| self.pass_on(service, detour)).await;
         }
         match service {
             Service::Forward => self.answer_router(body).await,
-            Service::Cluster => Some(Box::pin(self.cluster().handle(body)).await),
+            Service::Cluster => Some(apart(|| self.cluster().handle(body)).await),
             Service::Namespace if body.starts_with(PartCall::PREFIX) => {
-                Some(Box::pin(self.answer_replica(body)).await.unwrap_or_else(PartReply::encode))
+                Some(apart(|| self.answer_replica(body)).await.unwrap_or_else(PartReply::encode))
             }
-            Service::Namespace => Some(Box::pin(self.namespaces().handle(body)).await),
+            Service::Namespace => Some(apart(|| self.namespaces().handle(body)).await),
             Service::Echo => Some(body),
             Service::Job => None,
         }
@@ -47,7 +48,7 @@ impl Callee for Node {
 impl Node {
     pub(super) async fn answer_router(&self, body: Bytes) -> Option<Bytes> {
         let now = self.owner().host.now();
-        let (request, attempt) = match Message::decode(&body) {
+        let (request, attempt) = match packed::read_message(&body) {
             Ok(Message::Request { request, attempt }) => (request, attempt),
             Ok(Message::Probe) => return Some(Bytes::new()),
             Ok(Message::Steps { request }) => {
@@ -84,7 +85,8 @@ impl Node {
             Err(error) => return Some(Outcome::from(error).encode()),
         };
         let outcome = self.owner().attempt(&request, attempt, now).await;
-        Some(outcome.encode())
+        let packed = packed::is_query(&body).then(|| packed::pack_answer(&outcome)).flatten();
+        Some(packed.unwrap_or_else(|| outcome.encode()))
     }
 
     /// Searches some segments of a spread namespace, for one of its replicas.
@@ -98,7 +100,7 @@ impl Node {
     /// Makes a call for a peer that cannot reach its callee. It declines a request that it has no room for.
     async fn pass_on(&self, service: Service, detour: Detour) -> Option<Bytes> {
         let arrived = self.owner().host.now();
-        let _held = match (service, Message::decode(&detour.body)) {
+        let _held = match (service, packed::read_message(&detour.body)) {
             (Service::Forward, Ok(Message::Request { request, .. })) => {
                 Some(self.hold_forwarded(&request).ok()?)
             }

@@ -1,10 +1,12 @@
 //! Carries one attempt at a request to another node, and says what a failure means for the request.
 
-use freshet_cluster::{Cluster, Way};
+use freshet_cluster::{CallError, Cluster, FORMAT_8, Service, Way};
+use freshet_host::apart;
 use freshet_model::Error;
 
 use crate::arriving::refusal_for;
 use crate::forward::{Attempt, Message, Outcome, Request};
+use crate::packed;
 
 pub(crate) async fn send(
     cluster: &Cluster,
@@ -13,8 +15,16 @@ pub(crate) async fn send(
     way: Way,
 ) -> Outcome {
     attempt.holders[1] = way.via.or(attempt.holders[1]);
-    let message = Message::Request { request: request.clone(), attempt };
-    let error = match cluster.ask(way, message).await {
+    let may_pack = cluster.view().roster.is_on(FORMAT_8);
+    let asked = match may_pack.then(|| packed::pack_query(request, &attempt)).flatten() {
+        Some(query) => cluster.call(way, Service::Forward, query).await.and_then(|reply| {
+            packed::read_outcome(&reply).map_err(|it| CallError::NoReply(it.to_string()))
+        }),
+        None => {
+            apart(|| cluster.ask(way, Message::Request { request: request.clone(), attempt })).await
+        }
+    };
+    let error = match asked {
         Ok(outcome) => return outcome,
         Err(error) => error,
     };
