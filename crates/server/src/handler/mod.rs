@@ -240,7 +240,8 @@ impl Owner {
     /// Makes a change, unless its router must first show the [`Presence`] of its client.
     async fn change(&self, work: &mut Work<'_>) -> Result<Reply, Failure> {
         let (context, request) = (self.namespaces.context(), work.request);
-        let held = (work.call.arrived, work.attempt.waited);
+        // Not from its arrival, since for our own router `waited` has that time already.
+        let held = (work.began, work.attempt.waited);
         let presence = |probes| Presence::new(probes, context.process_id, held);
         work.call.presence = request.probes.as_ref().map(presence);
         let mut facts = Facts::default();
