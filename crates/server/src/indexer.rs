@@ -10,6 +10,7 @@ use freshet_cluster::{
 };
 use freshet_host::Host;
 use freshet_storage::indexer::Indexer;
+use freshet_storage::lineage::marks::BucketFloors;
 
 /// A running indexer. Cheap to clone.
 #[derive(Clone)]
@@ -30,6 +31,7 @@ impl IndexerNode {
     ) -> Result<Self, JoinError> {
         let config = ClusterConfig { memory_bytes: Some(memory_bytes), ..config };
         let cluster = Cluster::join(host.clone(), bucket.clone(), transport, config).await?;
+        cluster.raise_floors_with(BucketFloors(bucket.clone()));
         Ok(Self { cluster, indexer: Indexer::new(host.clone(), bucket, memory_bytes), host })
     }
 

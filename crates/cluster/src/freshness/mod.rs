@@ -312,6 +312,11 @@ impl Freshness {
         self.tally.sponsors().len()
     }
 
+    /// Those, and how many of them make a quorum.
+    pub(crate) fn counted(&self) -> (impl Iterator<Item = Incarnation>, usize) {
+        (self.tally.sponsors(), self.tally.quorum())
+    }
+
     /// Whether a roll call can be a proof. It cannot if one suspended machine could wake with a whole quorum.
     pub(crate) fn has_quorum_of_sponsors(&self) -> bool {
         let beside = self.tally.sponsors().filter(|it| self.frozen_with_us.contains(it)).count();

@@ -1,18 +1,18 @@
 //! Sends and answers the calls between nodes and their sponsors. [`crate::freshness`] decides them all.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::{Task, vital};
-use futures::future::{Fuse, FusedFuture};
+use futures::future::{Fuse, FusedFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use super::calls::{ask, spawn_near_links};
-use super::messages::{Reply, Request};
-use super::roster_floor;
+use super::calls::spawn_near_links;
 use super::state::Shared;
+use super::{marks, roster_floor};
 use crate::freshness::SponsorCall;
 use crate::{Evidence, Incarnation, Unfenced};
 
@@ -60,9 +60,9 @@ async fn keep_calling(shared: Arc<Shared>) {
 }
 
 async fn send(shared: &Shared, call: SponsorCall) {
-    let reply = ask(shared, call.sponsor, &Request::RollCall(call.node), CALL_LIMIT).await;
+    let is_yes = marks::call(shared, call.node, call.sponsor, CALL_LIMIT).await;
     let (mut state, now) = shared.lock();
-    if state.freshness.on_reply(call, reply == Some(Reply::Accepted), now) {
+    if state.freshness.on_reply(call, is_yes, now) {
         drop(state);
         shared.roll_called.notify_waiters();
         shared.answered.notify_waiters();
@@ -75,11 +75,7 @@ pub(super) async fn fence(shared: &Shared, node: Incarnation) -> Result<(), Unfe
         let (state, _) = shared.lock();
         state.freshness.fencing.words_wanted(&shared.view.load().roster, node)
     };
-    let collect_word = |sponsor| async move {
-        if ask(shared, sponsor, &Request::Disown(node), CALL_LIMIT).await == Some(Reply::Accepted) {
-            shared.lock().0.freshness.fencing.on_word(node, sponsor);
-        }
-    };
+    let collect_word = |sponsor| marks::collect_word(shared, node, sponsor, CALL_LIMIT);
     let mut calls =
         FuturesUnordered::from_iter(words_wanted().into_iter().flatten().map(collect_word));
     let mut views = shared.views.subscribe();
@@ -121,7 +117,9 @@ pub(super) async fn keep_up(shared: Arc<Shared>, evidence: Option<Arc<dyn Eviden
     let (mut views, mut reasons) = (shared.views.subscribe(), reasons_to_propose());
     loop {
         views.mark_unchanged();
-        evidence.iter().for_each(|it| look_for_evidence(&shared, &**it));
+        if let Some(evidence) = &evidence {
+            look_for_evidence(&shared, &**evidence).await;
+        }
         let awaited = shared.lock().0.freshness.awaited_floor();
         if let Some(version) = awaited
             && roster_floor::raise(&shared, version).await.is_ok()
@@ -141,13 +139,18 @@ pub(super) async fn keep_up(shared: Arc<Shared>, evidence: Option<Arc<dyn Eviden
     }
 }
 
-fn look_for_evidence(shared: &Shared, evidence: &dyn Evidence) {
+async fn look_for_evidence(shared: &Shared, evidence: &dyn Evidence) {
     let roster = &shared.view.load_full().roster;
     let wanted = {
         let (state, now) = shared.lock();
         state.freshness.fencing.evidence_wanted(roster, now)
     };
-    for (node, missing) in wanted.into_iter().filter(|(_, it)| evidence.has_ended(it)) {
+    let ended = Vec::from_iter(wanted.into_iter().filter(|(_, it)| evidence.has_ended(it)));
+    // Evidence can make the word of a live sponsor needless, but only that brings its marks.
+    let nodes = BTreeSet::from_iter(ended.iter().map(|(node, _)| *node));
+    let words = join_all(nodes.into_iter().map(|node| fence(shared, node)));
+    let _ = shared.host.timeout(UPKEEP_INTERVAL, words).await;
+    for (node, missing) in ended {
         tracing::info!(process = missing.member.name, "an evicted process is known to have ended");
         shared.lock().0.freshness.fencing.on_evidence(roster, node, missing.member.incarnation);
         shared.write_wanted.notify_one();

@@ -6,7 +6,8 @@
 //!    log at all. So the head must have our generation, and must still need our *first* slot.
 //!    The process's pulse is read beside it, in case all this was read from a copy of the bucket.
 //!
-//! The log must reach as far as the floor, and any [later entries](super::lookahead), show it to go.
+//! The log must reach as far as the floor, the marks of the owner's sponsors, and any
+//! [later entries](super::lookahead) show it to go.
 //! And it must leave each epoch just where the head records that to end.
 //!
 //! In that order it assumes nothing about clocks, and takes two round trips.
@@ -19,6 +20,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_cluster::{Incarnation, LogEnd};
 use freshet_host::{Lane, Task};
 use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Doubt};
@@ -171,12 +173,27 @@ impl Prober {
         let look = |epoch| self.lookahead.look(&self.knowledge, from, expected, epoch);
         let heard = self.knowledge.heard.borrow().head.as_ref().map(|head| head.epoch);
         let (epoch, log) = (heard.unwrap_or(from.epoch), self.knowledge.peek(from, expected, None));
-        let (log, head, filled) = futures::try_join!(log, self.read_head(), look(epoch))?;
+        let owner = self.knowledge.owner();
+        let (log, head, filled, mark) =
+            futures::try_join!(log, self.read_head(), look(epoch), self.ask_for_mark(owner))?;
+        let other_owner = head.owner.filter(|it| Some(*it) != owner);
         let look_again =
             async { if head.epoch > epoch { Box::pin(look(head.epoch)).await } else { Ok(None) } };
-        let (later_head, filled_later) = futures::try_join!(self.read_head(), look_again)?;
-        let filled = filled.max(filled_later).into_iter().fold(head.stored_end(), Position::max);
-        Ok((log, later_head, filled))
+        let (later_head, filled_later, other_mark) =
+            futures::try_join!(self.read_head(), look_again, self.ask_for_mark(other_owner))?;
+        let marked = other_mark.or(mark).and_then(|(node, end)| head.beyond_stored_end(node, end));
+        let filled = [filled, filled_later, marked].into_iter().flatten();
+        Ok((log, later_head, filled.fold(head.stored_end(), Position::max)))
+    }
+
+    /// How far the sponsors of `owner` know the log to go. The floor may be a second behind that.
+    async fn ask_for_mark(
+        &self,
+        owner: Option<Incarnation>,
+    ) -> Result<Option<(Incarnation, LogEnd)>, Error> {
+        let (Some(owner), replica) = (owner, &self.knowledge.replica) else { return Ok(None) };
+        let end = Box::pin(replica.context().cluster.ask_for_mark(owner, replica.name())).await;
+        Ok(end.map(|end| (owner, end)))
     }
 
     /// The head, unless our endpoint has come to lead to a copy of the bucket, whose log ends too soon.

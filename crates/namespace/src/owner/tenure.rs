@@ -40,7 +40,7 @@ use crate::owner::backlog::Backlog;
 use crate::owner::early_receipts::EarlyReceipts;
 use crate::owner::ending::{EndSignal, Ending};
 use crate::owner::fence::Fence;
-use crate::owner::fence::floor_keeper::{FirstFloor, FloorKeeper};
+use crate::owner::fence::floor_keeper::{FirstFloor, FloorKeeper, inherited_ends};
 use crate::owner::live_keys::LiveKeys;
 use crate::owner::renewals::Renewals;
 use crate::owner::spreader::Spreader;
@@ -114,16 +114,13 @@ impl Tenure {
         // A head that was handed over has not been read from the bucket.
         saved.head.convert_spares();
         let (age, inherited_expiry) = inherit_age(&context, &mut saved.head, state, now);
-        let end = state.tail.back().map_or(saved.head.position, |last| last.position.next());
-        let mirrored_end = Some(end)
-            .filter(|it| state.documents.existing().is_ok() && saved.head.mirrors(it.epoch));
+        let (end, mirrored_end) = inherited_ends(state, &saved.head);
         let (name, epoch) = (replica.name().clone(), saved.head.epoch);
         let floor = FloorKeeper::start(context.clone(), name, epoch, floor, mirrored_end);
         // The head may be what is damaged, and a floor would then refuse the one that repairs it.
         if state.documents.existing().is_ok() {
-            floor.note_head(&saved.head, saved.head.ahead_of_floor);
             // An earlier owner may have stored entries that no floor mentions, and we answer their resends.
-            floor.note_log_end(end);
+            floor.note_claim(&saved.head, end);
         }
         let mut backlog = Backlog::new(&context.settings, &context.memory, &state.tail, now);
         backlog.set_excess(state.excess_tail_bytes());
@@ -211,7 +208,13 @@ impl Tenure {
         self.floor.await_aspect(Aspect::Settings, deadline).await
     }
 
-    /// The same for the reply to a change, which may show a later change too.
+    /// Waits until this tenure has saved a floor. The list call believes a head that has none at all, so a new
+    /// name needs one before it is filled.
+    pub async fn await_first_floor(&self, deadline: Instant) -> Result<(), Error> {
+        if self.floor.saved().is_some() { Ok(()) } else { self.floor.catch_up_by(deadline).await }
+    }
+
+    /// As [`Self::await_floor`], for the reply to a change, which may show a later change too.
     pub(crate) async fn await_floor_after_change(&self, deadline: Instant) -> Result<(), Error> {
         let raised = self.await_floor(deadline).await;
         raised.map_err(|_| Error::Unsettled("the change could not be read back".into()))

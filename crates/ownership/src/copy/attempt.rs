@@ -1,10 +1,12 @@
 //! One attempt at a copy: choosing its snapshot, staging that, and swapping it in.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::Elapsed;
+use freshet_cluster::Cluster;
+use freshet_host::Instant;
 use freshet_model::{
     Affected, CopyKind, CopyRequest, Error, LifeId, Properties, Schema, WriteOutcome,
 };
@@ -99,9 +101,9 @@ impl<'a> Attempt<'a> {
             origin: KeyOrigin::Deferral { is_old: is_old @ true, .. }, ..
         } = &mut self.identity
         {
-            let (host, turn) = (&self.registry.context.host, self.owned.incoming_copy.take_turn());
-            let turn =
-                host.until(self.call.deadline + STAGING_OVERRUN, turn).await.map_err(is_running)?;
+            let (cluster, turn) =
+                (&self.registry.context.cluster, self.owned.incoming_copy.take_turn());
+            let turn = in_time(cluster, self.call.deadline + STAGING_OVERRUN, turn).await?;
             let id = self.owned.owner.copy_id(self.request, identity).await;
             *is_old = turn.life.as_ref().is_none_or(|(_, begun)| Some(begun) != id.as_ref());
         }
@@ -109,20 +111,27 @@ impl<'a> Attempt<'a> {
     }
 
     pub async fn run(&self) -> Result<WriteOutcome, Failure> {
-        let (host, deadline) = (&self.registry.context.host, self.call.deadline + STAGING_OVERRUN);
-        let staged = match host.until(deadline, self.begin_staging()).await.map_err(is_running)? {
-            Ok(Staging::Repeat(outcome)) => return Ok(outcome.repeated()),
-            Ok(Staging::Complete(turn)) => Ok(turn),
-            Ok(Staging::Begun(staged)) => {
-                let staged = host.until(deadline, staged).await.map_err(is_running)?;
-                let (mut turn, staged) = staged.map_err(|_| no_longer_owner())?;
-                self.or_call_off(&mut turn, staged).await.map(|()| turn)
-            }
-            Err(failure) => Err(failure),
-        };
-        match staged {
-            Ok(turn) => self.swap_in(turn).await,
+        let deadline = self.call.deadline + STAGING_OVERRUN;
+        // Staging is of no use without that floor, so it is not waited for either.
+        let first_floor = self.owned.owner.tenure().await_first_floor(deadline);
+        let staged =
+            in_time(&self.registry.context.cluster, deadline, Box::pin(self.await_staging()));
+        match futures::try_join!(first_floor, staged)?.1 {
+            Ok(ControlFlow::Break(outcome)) => Ok(outcome.repeated()),
+            Ok(ControlFlow::Continue(turn)) => self.swap_in(turn).await,
             Err(failure) => self.fail(failure).await,
+        }
+    }
+
+    /// The turn once a snapshot is staged, or else the outcome of an earlier attempt.
+    async fn await_staging(&self) -> Result<ControlFlow<WriteOutcome, Turn>, Failure> {
+        match self.begin_staging().await? {
+            Staging::Repeat(outcome) => Ok(ControlFlow::Break(outcome)),
+            Staging::Complete(turn) => Ok(ControlFlow::Continue(turn)),
+            Staging::Begun(staged) => {
+                let (mut turn, staged) = staged.await.map_err(|_| no_longer_owner())?;
+                self.or_call_off(&mut turn, staged).await.map(|()| ControlFlow::Continue(turn))
+            }
         }
     }
 
@@ -271,7 +280,7 @@ impl<'a> Attempt<'a> {
 
     async fn swap_in(&self, mut turn: Turn) -> Result<WriteOutcome, Failure> {
         let allowed = |state: &State| self.check_destination(&state.documents, &state.properties);
-        self.take_loan(&mut turn).await?;
+        self.registry.context.cluster.unless_outage(Box::pin(self.take_loan(&mut turn))).await??;
         let (owner, call) = (&self.owned.owner, self.renewed_call());
         let schema = turn.staged.schema();
         let allowed = |state: &State| {
@@ -369,8 +378,14 @@ impl<'a> Attempt<'a> {
     }
 }
 
-fn is_running(_: Elapsed) -> Error {
-    unavailable("the copy is still running; send it again to finish it")
+/// Stops waiting for `step` at the deadline, or in an outage. Staging goes on in its own task.
+async fn in_time<F: Future>(
+    cluster: &Cluster,
+    deadline: Instant,
+    step: F,
+) -> Result<F::Output, Error> {
+    let done = cluster.wait_for_bucket(deadline, step).await;
+    done.ok_or_else(|| unavailable("the copy is still running; send it again to finish it"))
 }
 
 /// Stages the snapshot in `progress`, and keeps it for another try if that may succeed.

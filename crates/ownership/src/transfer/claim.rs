@@ -158,6 +158,9 @@ pub(crate) async fn take(
         head = head.claimed_by(me);
         unserved.note(name, &head);
     }
+    // The fence may have brought a mark that no floor has yet. From here on the head has it.
+    let mark = |node| found.beyond_stored_end(node, context.cluster.inherited_mark(node, name)?);
+    head.applied = head.applied.max(found.owner.and_then(mark));
     head.name = Some(name.clone());
     head.origin.get_or_insert(head.token);
     head.begin_mirroring();
@@ -199,6 +202,10 @@ pub(crate) async fn take(
         Box::pin(check_not_overtaken(context, name, &head)).await?;
     }
     let (tag, state) = loaded?;
+    let floor = match found.owner {
+        Some(_) => Box::pin(floor.check(context, &state, &head)).await?,
+        None => floor,
+    };
     tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");
     if context.host.now() < serves_from {
         context.host.sleep_until(serves_from).await;

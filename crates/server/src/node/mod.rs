@@ -16,6 +16,7 @@ use freshet_host::{Host, Instant, apart};
 use freshet_model::{Error, Name, TenantId};
 use freshet_namespace::Settings;
 use freshet_ownership::Namespaces;
+use freshet_storage::lineage::marks::BucketFloors;
 use http::header::CACHE_CONTROL;
 use http::request::Parts as Head;
 use http::{HeaderValue, Response};
@@ -94,6 +95,7 @@ impl Node {
         let has_prompt_proofs = settings.cluster.wanted_sponsors() > 0;
         let cluster =
             Cluster::join(host.clone(), bucket.clone(), transport, settings.cluster).await?;
+        cluster.raise_floors_with(BucketFloors(bucket.clone()));
         let admission =
             Admission::new(&host, settings.namespaces.search_threads, has_prompt_proofs);
         let host = Host::new(admission.clone());

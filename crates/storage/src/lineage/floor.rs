@@ -1,7 +1,8 @@
 //! Floors: a second record of how far a namespace has come.
 //!
 //! Nothing in a head shows that it is the latest, and nothing in an empty slot shows that it was never
-//! filled. So an owner notes both in another object, before it acknowledges them. A head or a log
+//! filled. So an owner notes both in another object. It does that before it acknowledges them, or for an entry
+//! whose [mark](freshet_cluster::Mark) its sponsors hold, within a second. A head or a log
 //! that falls short of that is damage. A floor only ever lags, so it raises no false alarm, and it never goes down.
 
 use freshet_bucket::{Bucket, Swapped, Tag};
@@ -133,7 +134,8 @@ impl Floor {
         envelope::encode_padded(&file, |bytes| (bytes + usize::from(parity)) % 2)
     }
 
-    fn decode(bytes: &[u8], name: &Name) -> Result<Self, DecodeError> {
+    /// Reads the floor of `name` from its object.
+    pub fn decode(bytes: &[u8], name: &Name) -> Result<Self, DecodeError> {
         let file: FloorFile = envelope::decode(bytes)?;
         if file.name != *name {
             return Err(Damaged::new("it is the floor of another namespace").into());
@@ -184,6 +186,15 @@ impl SavedFloor {
     /// From now on, a floor that mentions an earlier owner's entry at `end` or beyond is damage, and is left as it is.
     pub fn note_inherited_end(&mut self, end: Option<Position>) {
         self.inherited_end = end;
+    }
+
+    /// Fails unless a read has shown that the floor mentions no entry that our claim has missed.
+    pub fn check_inherited_end(&self) -> Result<(), Error> {
+        let has_missed = self.floor.is_some_and(|it| self.missed_entry(it).is_some());
+        if has_missed || !self.is_known {
+            return Err(unavailable("the floor may have been raised since the head was read"));
+        }
+        Ok(())
     }
 
     /// Whether the floor has a later claim than `ours`.

@@ -3,4 +3,5 @@
 pub mod creation;
 pub mod current_head;
 pub mod floor;
+pub mod marks;
 pub mod newer_objects;

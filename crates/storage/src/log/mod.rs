@@ -22,7 +22,7 @@ pub use onward::{MAX_PEEKED_ENTRIES, Onward, Peeked, peek_onward, read_onward};
 pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, ends_too_soon};
 pub use room::{Room, short_of_memory};
 pub use slot::{
-    Lineage, Measured, has_lost_key, holds_entry, is_filled, lost_entry, read_entries,
+    Lineage, Measured, has_any_key, has_lost_key, holds_entry, is_filled, lost_entry, read_entries,
     read_entry_within, read_record, read_record_within, restore_key, seal,
 };
 pub(crate) use slot::{Reading, Slots};

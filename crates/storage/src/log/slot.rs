@@ -336,6 +336,12 @@ pub async fn is_filled(bucket: &Bucket, name: &Name, position: Position) -> Resu
     Ok(!start_sizes(bucket, name, position).await?.is_empty())
 }
 
+/// As [`is_filled`], for a slot that almost certainly is. It reads the second key only if the first is empty.
+pub async fn has_any_key(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
+    let first = peek(bucket, &Side::Primary.key(name, position), 1).await?;
+    Ok(first.is_some() || is_filled(bucket, name, position).await?)
+}
+
 /// Whether one of the two keys of a committed entry is empty.
 pub async fn has_lost_key(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
     Ok(matches!(start_sizes(bucket, name, position).await?[..], [only] if only > SEAL_BYTES))

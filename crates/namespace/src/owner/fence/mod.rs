@@ -11,18 +11,19 @@
 pub(crate) mod floor_keeper;
 mod head_check;
 mod overlap;
+mod recent_writes;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, NoProof, RosterVersion, Ticket};
+use freshet_cluster::{Incarnation, Mark, NoProof, RosterVersion, Ticket};
 use freshet_host::Instant;
 use freshet_model::Error;
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Aspect, Head};
 use freshet_storage::position::Position;
 
-use self::floor_keeper::FloorKeeper;
+use self::floor_keeper::{FloorKeeper, Needed};
 use self::head_check::{HeadCheck, Owner};
 pub use self::overlap::AskSuccessor;
 use self::overlap::Overlap;
@@ -39,8 +40,9 @@ pub(crate) const PROOF_LIMIT: Duration = Duration::from_secs(10);
 pub(crate) enum Saved {
     /// A head that is in the bucket.
     Change,
-    /// An entry that is in the bucket like all before it, under two keys.
-    Entry(Position),
+    /// An entry that is in the bucket like all before it, under two keys. It `is_checked` if
+    /// [`Fence::check_beside_puts`] has passed while those were on their way.
+    Entry { position: Position, is_checked: bool },
     /// The head that says that the namespace exists, after its first entry has passed as a change.
     Creation,
     /// Nothing new. But the reply may stand for an earlier attempt, which was saved and never confirmed.
@@ -108,17 +110,24 @@ impl Fence {
     pub async fn before_acknowledging(&self, saved: Saved) -> Result<(), Error> {
         match saved {
             Saved::Change => self.prove_and_confirm().await,
-            Saved::Entry(position) => {
-                // Before the proof, this could be an entry in place of lost seals. The floor would then
-                // refuse the true head, which records an earlier end.
-                self.prove_unreplaced().await?;
-                self.floor.note_log_end(position.next());
-                self.confirm_saved().await?;
-                if self.floor.is_overtaken() { Err(unsettled()) } else { Ok(()) }
-            }
-            Saved::Creation => self.confirm_saved().await,
+            Saved::Entry { position, is_checked } => self.confirm_entry(position, is_checked).await,
+            Saved::Creation => self.confirm_saved(Needed::Everything).await,
             Saved::Earlier { deadline } => Box::pin(self.confirm_earlier(deadline)).await,
         }
+    }
+
+    /// All that an entry with a mark needs of the bucket besides its PUTs. It shows that the store is no copy, and
+    /// still has the `previous` entry. Unless the floor is late or lacks a head, it only reads.
+    pub async fn check_beside_puts(&self, previous: Option<Position>) -> Result<(), Error> {
+        let recent = || recent_writes::are_there(&self.replica, &self.floor, previous);
+        let recent = self.context().persist(recent);
+        let ((), are_there) = futures::try_join!(self.confirm_saved(Needed::Settings), recent)?;
+        if are_there {
+            return Ok(());
+        }
+        // It is no loss if a successor has collected the entry.
+        Box::pin(self.prove_unreplaced()).await?;
+        Err(Box::pin(self.record_loss()).await)
     }
 
     /// Call it before the swap that hands the namespace over is first sent.
@@ -166,8 +175,28 @@ impl Fence {
         Err(no_longer_owner())
     }
 
+    /// One roll call if the sponsors can stand in for the floor, and otherwise a proof and then the floor.
+    async fn confirm_entry(&self, position: Position, is_checked: bool) -> Result<(), Error> {
+        let (cluster, end) = (&self.context().cluster, position.next());
+        let mark = || Mark { namespace: self.replica.name().clone(), end: end.into() };
+        let sent = is_checked.then(|| cluster.send_mark(self.incarnation, mark())).flatten();
+        // Before the proof, this could be an entry in place of lost seals. The floor would then
+        // refuse the true head, which records an earlier end.
+        self.prove_unreplaced().await?;
+        self.floor.note_log_end(end);
+        let sent = sent.filter(|it| cluster.rely_on_mark(*it));
+        let may_lag = sent.is_some() && self.floor.reach(Needed::Settings).await.is_ok();
+        // The floor's keeper may have met a loss, and have repaired what the check then read.
+        if !may_lag || self.floor.has_gone_back() {
+            metrics::counter!("freshet_entries_awaiting_floor_total").increment(1);
+            Box::pin(self.confirm_saved(Needed::Everything)).await?;
+        }
+        if self.floor.is_overtaken() { Err(unsettled()) } else { Ok(()) }
+    }
+
     async fn prove_and_confirm(&self) -> Result<(), Error> {
-        futures::try_join!(self.prove_unreplaced(), self.confirm_saved()).map(drop)
+        let confirmed = self.confirm_saved(Needed::Everything);
+        futures::try_join!(self.prove_unreplaced(), confirmed).map(drop)
     }
 
     /// Shows that an entry which is in the bucket, like all before it, will be replayed by any successor.
@@ -190,12 +219,12 @@ impl Fence {
         cluster.redeem(cluster.draw_ticket(), self.incarnation, deadline).await
     }
 
-    /// Waits until the floor has all that was noted, so that its loss would be noticed, and shows that
+    /// Waits until the floor has what is `needed`, so that its loss would be noticed, and shows that
     /// it did not go to a copy of the bucket. A tenure's first call also makes sure that no earlier owner
     /// could take an old roster for the latest.
-    async fn confirm_saved(&self) -> Result<(), Error> {
+    async fn confirm_saved(&self, needed: Needed) -> Result<(), Error> {
         let context = self.context();
-        let floor = context.persist(|| self.floor.catch_up());
+        let floor = context.persist(|| self.floor.reach(needed));
         let store = context
             .persist(|| async { context.cluster.is_on_same_store().await.map_err(unreachable) });
         let roster = context.persist(|| async {
@@ -229,7 +258,7 @@ impl Fence {
         unsettled()
     }
 
-    /// All that the earlier attempt itself needed.
+    /// All that the earlier attempt itself needed. If that was an entry of this tenure, it has passed already.
     async fn confirm_earlier(&self, deadline: Instant) -> Result<(), Error> {
         let cluster = &self.context().cluster;
         let unreplaced = async {
@@ -238,7 +267,8 @@ impl Fence {
             self.before_reply(Aspect::Settings, ticket, deadline).await
         };
         let confirmed = async {
-            let confirmed = Box::pin(cluster.wait_for_bucket(deadline, self.confirm_saved())).await;
+            let confirmed = self.confirm_saved(Needed::LatestHead);
+            let confirmed = Box::pin(cluster.wait_for_bucket(deadline, confirmed)).await;
             confirmed.and_then(Result::ok).ok_or_else(|| unavailable(NoProof::TimedOut))
         };
         futures::try_join!(unreplaced, confirmed).map(drop)

@@ -141,11 +141,8 @@ impl Writer {
         replacement: impl FnOnce() -> Replacement,
     ) -> Result<WriteOutcome, Failure> {
         let allowed = |state: &State| allowed(state).map(|()| true);
-        // The list call believes a head that has no floor at all, so a new name must have one first.
-        let Tenure { context, floor, live_keys, .. } = &*self.tenure;
-        let has_floor = floor.saved_revision().is_some();
-        let raised =
-            async { if has_floor { Ok(()) } else { floor.catch_up_by(call.deadline).await } };
+        let Tenure { context, live_keys, .. } = &*self.tenure;
+        let raised = self.tenure.await_first_floor(call.deadline);
         let stored = async {
             let stored =
                 context.cluster.wait_for_bucket(call.deadline, live_keys.store_next()).await;
