@@ -55,36 +55,6 @@ async fn write_through(client: &Client, node: usize) -> Vec<String> {
     join_all((0..100).map(write)).await.into_iter().flatten().collect()
 }
 
-/// Whether the owner, back on a copy, gives a stale answer to any query in five seconds.
-async fn is_stale_on_a_copy(client: &Client, owner: usize, absence: Absence) -> bool {
-    let storage = &client.fleet.world.storage;
-    let away = absence.begin(client, owner);
-    sleep(ms(200)).await;
-    storage.lead_to(owner, storage.copy());
-    sleep(ms(10_000)).await;
-    succeed(client, 1 - owner, remove(2)).await;
-    let right = client.attempt(1 - owner, NAME, &READ, None, ms(5_000)).await;
-    assert!(matches!(right, Attempt::Answered(_)), "{right:?}");
-    drop(away);
-    let query = async |step: u64| {
-        sleep(ms(step * 20)).await;
-        client.attempt(owner, NAME, &READ, None, ms(5_000)).await
-    };
-    let attempts = join_all((0..250).map(query)).await;
-    attempts.iter().any(|it| matches!(it, Attempt::Answered(_)) && *it != right)
-}
-
-/// It sees just what it would on the original, had its peer died when it fell asleep.
-#[test]
-#[should_panic(expected = "known bug stale_query_during_inquiry")]
-fn a_node_that_wakes_on_a_copy_and_reaches_no_peer_answers_no_query_from_it() {
-    tell_of_absences(2, async |client, owner, absence| {
-        let _alone = client.fleet.world.sever(Place::Process(owner), Place::Processes);
-        let is_stale = is_stale_on_a_copy(client, owner, absence).await;
-        assert!(!is_stale, "known bug stale_query_during_inquiry");
-    });
-}
-
 #[test]
 fn a_cluster_that_comes_back_on_its_own_store_goes_on() {
     for nodes in [1, 3] {

@@ -58,8 +58,9 @@ fn an_owner_that_has_served_begins_a_new_epoch_when_it_claims_again() {
             let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
             // It gives the namespace up once it has been unable to raise the floor for two minutes.
             storage.throttle("floors/", ms(1_000_000));
-            for id in 0..2 {
+            for id in 0..3 {
                 client.try_once(owner, NAME, remove(id), ms(30_000)).await;
+                sleep(FLOOR_LAG).await;
             }
             sleep(ms(130_000)).await;
             storage.throttle("", ms(0));

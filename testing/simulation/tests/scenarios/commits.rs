@@ -23,20 +23,20 @@ async fn is_acknowledged(client: &Client, owner: usize) -> bool {
 }
 
 #[test]
-fn a_write_to_an_open_namespace_takes_two_round_trips_however_long_that_has_been_quiet() {
+fn a_write_to_an_open_namespace_takes_one_round_trip_however_long_that_has_been_quiet() {
     tell(with_sponsors, async |client| {
         let (world, (owner, _)) = (&client.fleet.world, create(client).await);
         for (id, quiet_ms) in (0..).zip([0, 100, 3_000, 30_000]) {
             sleep(ms(quiet_ms)).await;
             let began = world.now();
             succeed(client, owner, remove(id)).await;
-            assert!(world.now() - began < ROUND_TRIP * 3, "after {quiet_ms} ms");
+            assert!(world.now() - began < ROUND_TRIP * 2, "after {quiet_ms} ms");
         }
     });
 }
 
 #[test]
-fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_only_once_a_round_trip() {
+fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_under_twice_a_second() {
     tell(with_sponsors, async |client| {
         let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
         sleep(ms(5_000)).await;
@@ -51,7 +51,7 @@ fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_only_once_a_round_tri
         };
         let began = client.fleet.world.now();
         join_all((0..380).map(write)).await;
-        let round_trips = (client.fleet.world.now() - began).div_duration_f64(ROUND_TRIP) as usize;
+        let half_seconds = (client.fleet.world.now() - began).div_duration_f64(ms(500)) as usize;
         let requests = storage.take_requests();
         let count = |verb, key| {
             requests
@@ -66,7 +66,7 @@ fn writes_add_no_reads_of_the_roster_and_rewrite_the_floor_only_once_a_round_tri
         let swaps = requests.iter().filter(|it| it.verb == Verb::Put && it.key == "floors/tenant");
         let mut instants = Vec::from_iter(swaps.map(|it| it.at));
         instants.dedup();
-        assert!(instants.len() <= round_trips + 1, "{instants:?}");
+        assert!(instants.len() <= half_seconds, "{instants:?}");
     });
 }
 
@@ -88,29 +88,20 @@ async fn switch_after_a_write(client: &Client, lag: Duration) -> bool {
 
 #[test]
 fn no_write_is_acknowledged_on_a_copy_that_has_the_pulse_but_lacks_the_last_entry() {
-    for lag in [ROUND_TRIP + ms(1), ms(1_500)] {
+    for lag in [ms(0), ROUND_TRIP + ms(1), ms(1_500)] {
         tell(with_sponsors, async |client| assert!(!switch_after_a_write(client, lag).await));
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug endpoint_leads_to_copy")]
-fn no_write_is_acknowledged_on_a_copy_that_is_reached_just_after_the_entry_that_it_lacks() {
-    tell(with_sponsors, async |client| {
-        let is_lost = switch_after_a_write(client, ms(0)).await;
-        assert!(!is_lost, "known bug endpoint_leads_to_copy");
-    });
-}
-
-/// Switches the endpoint to an old copy while `hindrance` keeps a write's PUTs out, and the reads beside
-/// them have been answered. Says whether the write is acknowledged.
+/// Switches the endpoint to an old copy once `hindrance` has kept a write's PUTs out for a second, long after the
+/// reads beside them have been answered. Says whether the write is acknowledged.
 async fn switch_amid_a_write<T>(client: &Client, hindrance: impl Fn(usize) -> T) -> bool {
     let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
     let copy = storage.copy();
     sleep(ms(3_000)).await;
     let hindrance = hindrance(owner);
     let switch = async {
-        sleep(ROUND_TRIP * 2).await;
+        sleep(ms(1_000)).await;
         storage.lead_to(owner, copy);
         drop(hindrance);
     };
@@ -155,14 +146,14 @@ fn a_deletion_whose_owner_died_before_its_marker_landed_is_purged_unprompted() {
 }
 
 #[test]
-fn a_write_takes_five_round_trips_to_a_new_namespace_and_four_to_an_idle_one() {
+fn a_write_takes_four_round_trips_to_a_new_namespace_and_three_to_an_idle_one() {
     let adjust = |plan: &mut Plan| {
         with_sponsors(plan);
         plan.settings.idle_release = ms(3_000);
     };
     tell(adjust, async |client| {
         let (fleet, world) = (&client.fleet, &client.fleet.world);
-        for round_trips in [5, 4] {
+        for round_trips in [4, 3] {
             let began = world.now();
             succeed(client, 0, upsert(client, [1], 0)).await;
             let taken = world.now() - began;

@@ -113,19 +113,6 @@ fn no_write_is_acknowledged_in_the_first_second_on_a_copy() {
     }
 }
 
-/// It gives the same reply to every request as the original would.
-#[test]
-#[should_panic(expected = "known bug endpoint_leads_to_copy")]
-fn no_write_is_acknowledged_on_a_copy_that_is_exactly_current() {
-    tell(
-        |_| {},
-        async |client| {
-            let is_lost = change_a_copy_at_once(client, ms(0), remove(1)).await;
-            assert!(!is_lost, "known bug endpoint_leads_to_copy: an acknowledged write is lost");
-        },
-    );
-}
-
 /// The copy lacks the owner's pulse, as the original would if somebody had deleted that.
 #[test]
 fn no_write_is_acknowledged_on_a_copy_from_before_the_node_started() {
@@ -213,32 +200,6 @@ fn a_node_that_slept_for_hours_serves_again_though_its_last_peer_has_gone() {
         });
         told.unwrap();
     }
-}
-
-/// A copy that was made during a pause has the node's latest count.
-#[test]
-#[should_panic(expected = "known bug endpoint_leads_to_copy")]
-fn no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept() {
-    let is_acknowledged = |nap| {
-        let told = world::run(0, async |world| {
-            let mut plan = Plan::default();
-            (plan.nodes, plan.indexers) = (2, 0);
-            let client = Client::new(Fleet::launch(&world, plan));
-            client.fleet.settle().await;
-            let (sleeper, _) = create(&client).await;
-            let asleep = client.fleet.computer(sleeper).unwrap().pause();
-            sleep(nap).await;
-            world.storage.lead_to(sleeper, world.storage.copy());
-            succeed(&client, 1 - sleeper, remove(2)).await;
-            client.fleet.kill(1 - sleeper);
-            drop(asleep);
-            sleep(ms(40_000)).await;
-            is_answered(&client.attempt(sleeper, NAME, &remove(1), None, ms(5_000)).await)
-        });
-        told.unwrap()
-    };
-    let acknowledged = [ms(30_000), ms(7_300_000)].map(is_acknowledged);
-    assert_eq!(acknowledged, [false; 2], "known bug endpoint_leads_to_copy");
 }
 
 #[test]

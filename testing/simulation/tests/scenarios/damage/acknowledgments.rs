@@ -78,7 +78,8 @@ fn a_deposed_owner_does_not_raise_the_floor_for_an_entry_in_place_of_lost_seals(
 fn lose_an_entry_amid_a_takeover(is_owners_floor_first: bool) {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
-        plan.indexers = 0;
+        // Sponsors would show the loss before the floor does.
+        (plan.indexers, plan.sponsors) = (0, 0);
         let client = &Client::new(Fleet::launch(&world, plan));
         client.fleet.settle().await;
         let (owner, other) = create(client).await;
@@ -209,11 +210,11 @@ fn a_write_outlasts_lost_replies_about_its_floor() {
     );
 }
 
-/// The floor mentions the entry before its owner has applied it, so a read could go backwards.
+/// Without sponsors, the floor mentions the entry before its owner has applied it, so a read could go backwards.
 #[test]
 fn a_follower_shows_no_entry_that_only_the_floor_mentions() {
     tell(
-        |plan| plan.indexers = 0,
+        |plan| (plan.indexers, plan.sponsors) = (0, 0),
         async |client| {
             let world = &client.fleet.world;
             let (owner, follower) = create_with_follower(client).await;
@@ -310,7 +311,8 @@ fn a_floor_that_is_lost_or_damaged_under_its_owner_fails_no_write() {
             assert_ne!(storage.read(FLOOR), body);
         }
     };
-    tell(|_| {}, async |client| story(client, Duration::ZERO).await);
+    tell(|plan| plan.sponsors = 0, async |client| story(client, Duration::ZERO).await);
+    tell(|_| {}, async |client| story(client, FLOOR_LAG).await);
     tell(|_| {}, async |client| story(client, FLOOR_LAG * 2).await);
 }
 

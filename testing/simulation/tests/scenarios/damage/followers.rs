@@ -10,7 +10,11 @@ const FLOOR: &str = "floors/tenant";
 
 /// Tells a story of an owner, and a follower that hears nothing from it. Nothing is indexed.
 fn tell_of_deaf_follower(story: impl AsyncFn(&Client, usize, usize)) {
-    for sponsors in [0, 3] {
+    tell_of_deaf_follower_with(&[0, 3], story);
+}
+
+fn tell_of_deaf_follower_with(sponsors: &[usize], story: impl AsyncFn(&Client, usize, usize)) {
+    for &sponsors in sponsors {
         let told = world::run(0, async |world| {
             let mut plan = Plan::default();
             (plan.indexers, plan.sponsors) = (0, sponsors);
@@ -49,6 +53,18 @@ fn a_follower_notices_a_lost_entry_by_later_ones_though_the_floor_has_gone_back(
             assert!(!answers(client, follower).await, "deleted rows are returned");
         });
     }
+}
+
+#[test]
+fn a_follower_that_probes_asks_the_sponsors() {
+    plant_named_bug();
+    tell_of_deaf_follower_with(&[3], async |client, owner, follower| {
+        let world = &client.fleet.world;
+        let _held = world.hold_floor_swaps(owner, FLOOR);
+        succeed(client, owner, remove(1)).await;
+        world.storage.overwrite(&slot(NAME, 1, 1), None);
+        assert!(!answers(client, follower).await, "the deleted row is returned");
+    });
 }
 
 #[test]
@@ -275,8 +291,8 @@ fn a_follower_does_not_take_a_namespace_without_a_head_and_a_floor_for_absent() 
 }
 
 /// A row is deleted, and the follower's endpoint then leads to a copy that was made `age` before that.
-fn check_follower_on_a_copy(age: Duration, complaint: &str) {
-    tell_of_deaf_follower(async |client, owner, follower| {
+fn check_follower_on_a_copy(age: Duration, sponsors: &[usize], complaint: &str) {
+    tell_of_deaf_follower_with(sponsors, async |client, owner, follower| {
         let (world, storage) = (&client.fleet.world, &client.fleet.world.storage);
         let cut = age.is_zero().then(|| world.sever(Place::Process(follower), Place::Bucket));
         sleep(ms(200)).await;
@@ -291,12 +307,11 @@ fn check_follower_on_a_copy(age: Duration, complaint: &str) {
 
 #[test]
 fn a_follower_that_is_led_to_an_old_copy_of_the_bucket_answers_nothing_from_it() {
-    check_follower_on_a_copy(ms(3_000), "the deleted row is returned");
+    check_follower_on_a_copy(ms(3_000), &[0, 3], "the deleted row is returned");
 }
 
-/// Each of its requests gets the reply that the original would give, had nobody written.
+/// The bucket gives each reply that the original would, had nobody written. Only the owner's sponsors know better.
 #[test]
-#[should_panic(expected = "known bug endpoint_leads_to_copy")]
 fn a_follower_answers_nothing_from_a_copy_that_has_its_latest_pulse() {
-    check_follower_on_a_copy(ms(0), "known bug endpoint_leads_to_copy: a stale answer");
+    check_follower_on_a_copy(ms(0), &[3], "a stale answer");
 }
