@@ -8,6 +8,7 @@ mod handovers;
 mod idle;
 mod links;
 pub(crate) mod long;
+mod marks;
 mod moves;
 mod pauses;
 mod slots;
@@ -72,6 +73,8 @@ pub(crate) enum Fault {
     SpoilKeys,
     /// The two keys of one slot fare differently, mostly while its owner is replaced.
     SplitSlot,
+    /// An owner is lost while its floor lacks what it has acknowledged, and a sponsor may go with it.
+    OutrunFloor,
     /// A node that has released a namespace is away while another changes it, and is then asked for it.
     OutdateReleasedHead,
     /// An owner is frozen in the instant of a roster read, and replaced.
@@ -194,6 +197,7 @@ impl Strike {
             Fault::PauseWithWrite => self.at_owner().pause_with_write().await,
             Fault::FreezeAtRead => self.at_owner().freeze_at_read().await,
             Fault::SplitSlot => self.at_owner().split_slot().await,
+            Fault::OutrunFloor => self.at_owner().outrun_floor().await,
             Fault::OutdateReleasedHead => self.at_owner().outdate_released_head().await,
             Fault::Maroon => self.at_owner().maroon().await,
             Fault::Secede => self.at_owner().secede().await,
@@ -275,6 +279,7 @@ impl Strike {
             | Fault::Detour
             | Fault::FreezeAtRead
             | Fault::SplitSlot
+            | Fault::OutrunFloor
             | Fault::OutdateReleasedHead
             | Fault::Maroon
             | Fault::Secede

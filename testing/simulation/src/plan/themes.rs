@@ -145,6 +145,7 @@ fn sponsors(plan: Plan, dice: &Dice) -> Plan {
     let steps = [Step::RosterRead, Step::RosterSwap, Step::Pulse, Step::Claim, Step::Handover];
     let mut plan = aimed_at(&steps, plan, dice);
     plan.faults.extend([Fault::Maroon; 6]);
+    plan.faults.extend([Fault::OutrunFloor; 2]);
     plan.faults.extend(some_of(&[Fault::Vanish, Fault::Stop, Fault::WrongEviction], dice));
     Plan {
         sponsors: dice.pick(&[2, 3, 3, 3]),
@@ -178,6 +179,7 @@ fn solitude(plan: Plan, dice: &Dice) -> Plan {
 fn slots(plan: Plan, dice: &Dice) -> Plan {
     let mut plan = aimed_at(&[Step::Append, Step::Seal, Step::LogRead, Step::Publish], plan, dice);
     plan.faults.extend([Fault::SplitSlot; 6]);
+    plan.faults.extend([Fault::OutrunFloor; 2]);
     plan.faults.push(Fault::SpoilKeys);
     Plan {
         nodes: dice.pick(&[3, 4, 5]),

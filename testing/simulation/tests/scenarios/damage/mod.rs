@@ -10,6 +10,7 @@ mod forgotten;
 mod heads;
 mod leftovers;
 mod log;
+mod marks;
 mod mirrors;
 mod other_clusters;
 mod pairs;
