@@ -31,6 +31,7 @@ The testers and reviewers that these pages mention were language models.
 - [Freshness: one roster read vouches for a whole node](freshness.md)
 - [Sponsors: a fresh answer in one hop, trusting no clock](sponsors.md)
 - [A commit in one round trip: two keys for each slot](two-keys.md)
+- [One round trip again: marks at the sponsors](marks.md)
 - [Evidence that a lost node has ended](evidence.md)
 - [One proof: sponsors by default, no lease, and no inquiry](one-proof.md)
 - [Failure detection and roster changes](failure-detection.md)

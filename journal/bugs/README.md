@@ -4,19 +4,19 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 695: 3 open, 1 partly fixed, 27 limit, 650 fixed, 11 withdrawn, 3 refuted.
+There are 696: 2 open, 0 partly fixed, 28 limit, 652 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
-| [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | partly fixed | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
-| [stale_query_during_inquiry](stale_query_during_inquiry.md) | open | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
 | [full_restart_under_a_limit](full_restart_under_a_limit.md) | open | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
 | [throttle_misses_its_bounds](throttle_misses_its_bounds.md) | open | lost service | Processes share a bucket's rate limit unequally, and keep badly to a low one |
+| [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | limit | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
 | [lost_last_entry](lost_last_entry.md) | limit | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
 | [missing_head](missing_head.md) | limit | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
 | [wrong_head](wrong_head.md) | limit | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [old_roster](old_roster.md) | limit | wrong answer | A frozen node answers from old state if the roster and its floor are both put back |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | limit | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
+| [stale_query_during_inquiry](stale_query_during_inquiry.md) | limit | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | limit | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
 | [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | limit | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | limit | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
@@ -26,7 +26,6 @@ There are 695: 3 open, 1 partly fixed, 27 limit, 650 fixed, 11 withdrawn, 3 refu
 | [two_losses_after_a_restart](two_losses_after_a_restart.md) | limit | lost service | Two losses just after the survivor has rejoined across a split need an operator |
 | [woken_router_refuses_new_write](woken_router_refuses_new_write.md) | limit | lost service | A router that has just woken from a freeze can refuse a new write with a 503 |
 | [carried_backup_keeps_deleted_rows](carried_backup_keeps_deleted_rows.md) | limit | broken promise | A namespace that backups carry forward keeps its deleted rows there |
-| [copy_waits_through_outage](copy_waits_through_outage.md) | limit | broken promise | With no sponsors, a copy that is under way waits through an outage |
 | [followers_need_the_owner](followers_need_the_owner.md) | limit | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [limits_overshot](limits_overshot.md) | limit | broken promise | Limits on namespaces can be overshot |
 | [long_queries_are_held](long_queries_are_held.md) | limit | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
@@ -441,6 +440,7 @@ There are 695: 3 open, 1 partly fixed, 27 limit, 650 fixed, 11 withdrawn, 3 refu
 | [expired_token_waits](expired_token_waits.md) | fixed | lost service | An expired session token did not stop a process at its start |
 | [export_never_ends_on_a_slow_link](export_never_ends_on_a_slow_link.md) | fixed | lost service | An export, or an import, could never finish over a slow link |
 | [failing_key_never_gives_424](failing_key_never_gives_424.md) | fixed | lost service | A key that the store refused with a 503 gave no 424, and its namespace could not be deleted |
+| [fetch_counts_its_wait_twice](fetch_counts_its_wait_twice.md) | fixed | lost service | A deferred write that waited for a takeover on its own router could be refused as too old |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
 | [floor_beyond_recorded_end](floor_beyond_recorded_end.md) | fixed | lost service | After both seals were lost, a replaced owner's floor made a sound namespace answer 500 |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
@@ -589,6 +589,7 @@ There are 695: 3 open, 1 partly fixed, 27 limit, 650 fixed, 11 withdrawn, 3 refu
 | [change_of_model_uses_up_schema](change_of_model_uses_up_schema.md) | fixed | broken promise | The recipe for a change of model could use up all 4,096 attributes |
 | [copy_keeps_deleted_id](copy_keeps_deleted_id.md) | fixed | broken promise | A copy kept a deleted id for 3.5 hours where its source had an hour |
 | [copy_resets_settings](copy_resets_settings.md) | fixed | broken promise | A copy ended its destination's pinning and its own time to purge |
+| [copy_waits_through_outage](copy_waits_through_outage.md) | fixed | broken promise | With no sponsors, a copy that is under way waits through an outage |
 | [crop_counts_spellings](crop_counts_spellings.md) | fixed | broken promise | `max_chars` takes the spellings of one word for different matches |
 | [damaged_image_stops_erasure](damaged_image_stops_erasure.md) | fixed | broken promise | A damaged image of `docs.versions` stopped an erasure |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |

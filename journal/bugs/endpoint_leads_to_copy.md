@@ -1,9 +1,9 @@
 # A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Harm:** lost data
-- **Test:** `a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced`, `no_write_is_acknowledged_on_a_copy_from_before_the_node_started`, `a_pulse_that_is_deleted_or_damaged_is_written_anew`, `one_pulse_that_is_left_brings_the_others_back_with_no_restart`, `a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart`, `no_write_is_acknowledged_in_the_first_second_on_a_copy` in `testing/simulation/tests/scenarios/other_stores.rs`; `an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_cluster_that_comes_back_on_its_own_store_goes_on`, `a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent` in `testing/simulation/tests/scenarios/absences.rs`; `no_write_is_acknowledged_on_a_copy_that_its_puts_reach_after_the_read_of_the_pulse` in `testing/simulation/tests/scenarios/commits.rs`
-- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, with the node's latest pulse and the namespace's latest floor, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. A follower on a copy with its latest pulse can likewise answer from old state, while it cannot reach the owner. `no_write_is_acknowledged_on_a_copy_that_is_exactly_current` and `a_follower_answers_nothing_from_a_copy_that_has_its_latest_pulse` are expected to fail. For a node that was paused, a copy that was made during the pause passes too, as does one that lacks only the pulses, since [no peer is asked](../one-proof.md#the-inquiry). `no_write_is_acknowledged_on_an_old_copy_that_was_made_while_its_node_slept` is expected to fail as well. A copy that has the latest pulse but lacks the last entry also passes, if the switch comes within a round trip of that entry's acknowledgment. The likely cause is that a hedge of the floor's last swap lands in the copy, and brings its floor up to date. `no_write_is_acknowledged_on_a_copy_that_is_reached_just_after_the_entry_that_it_lacks` is expected to fail.
+- **Test:** `a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced`, `no_write_is_acknowledged_on_a_copy_from_before_the_node_started`, `a_pulse_that_is_deleted_or_damaged_is_written_anew`, `one_pulse_that_is_left_brings_the_others_back_with_no_restart`, `a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart`, `no_write_is_acknowledged_in_the_first_second_on_a_copy` in `testing/simulation/tests/scenarios/other_stores.rs`; `an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_cluster_that_comes_back_on_its_own_store_goes_on`, `a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent` in `testing/simulation/tests/scenarios/absences.rs`; `no_write_is_acknowledged_on_a_copy_that_its_puts_reach_after_the_read_of_the_pulse` in `testing/simulation/tests/scenarios/commits.rs`, `no_write_is_acknowledged_on_a_copy_that_has_the_pulse_but_lacks_the_last_entry`; `a_follower_answers_nothing_from_a_copy_that_has_its_latest_pulse` in `testing/simulation/tests/scenarios/damage/followers.rs`
+- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. For a node that was paused, a copy that was made during the pause passes too, as does one that lacks only the pulses, since [no peer is asked](../one-proof.md#the-inquiry). A write that is in flight at the switch can be acknowledged on any copy, since [the pulse is read beside its PUTs](../marks.md#what-is-given-back). A follower on a current copy can answer from old state while it reaches neither the owner nor a sponsor.
 
 ## How it showed
 
@@ -35,6 +35,9 @@ Only a member that used to share the store counts, so a node that started on a c
 
 What is left cannot be closed by any request. A copy that is exactly current gives the same reply to each as the original would. Nor can a process that *starts* on a copy know it: it serves there, and vouches for the store.
 An endpoint that sends a single PUT to a copy, and the next requests to the original, is a bucket that loses an entry: the floor then [reports the loss](lost_last_entry.md).
+
+Two more cases closed with [the marks](../marks.md). A follower on a copy that has its latest pulse now hears from the owner's sponsors how far the log goes. And an owner reads back its previous entry,
+where it went by a floor that a late swap could bring to the copy. Both tests had been expected to fail.
 
 ## Cost
 

@@ -1,9 +1,9 @@
 # A node that wakes on a copy of the bucket answers stale queries
 
-- **Status:** open
+- **Status:** limit
 - **Harm:** wrong answer
-- **Test:** `a_node_that_wakes_on_a_copy_and_reaches_no_peer_answers_no_query_from_it` in `testing/simulation/tests/scenarios/absences.rs`
-- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was paused or cut off, it may answer queries from that copy, since [no peer is asked](../one-proof.md#the-inquiry). Stop every process before changing where an endpoint leads. `a_node_that_wakes_on_a_copy_and_reaches_no_peer_answers_no_query_from_it` is expected to fail.
+- **Test:** `a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent` in `testing/simulation/tests/scenarios/absences.rs`, which no fix could pass
+- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was paused or cut off, it may answer queries from that copy, since [no peer is asked](../one-proof.md#the-inquiry). [Marks](../marks.md) do not help, since its successor's sponsors hold them. Stop every process before changing where an endpoint leads.
 
 ## How it showed
 

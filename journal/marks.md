@@ -1,0 +1,50 @@
+# One round trip again: marks at the sponsors
+
+## The problem
+
+A write took 442 ms at the median and 573 at the p99, against targets of 230 and 300. After its [two keys](two-keys.md) it waited for a swap of the floor, so that the loss of both would be noticed.
+Swaps are serial, so under load that was one and a half round trips more.
+
+**The roofline** at 100-200 ms: the slowest of four requests takes 184 ms at the median and 200 at worst. A batch first waits up to 45 ms for its entry, and entries are acknowledged in order. That gives about 210; 250 ms.
+
+## The options
+
+| | p50; p99, ms | PUTs a second | Both keys lost | |
+|---|---|--:|---|---|
+| The floor after the PUTs | 446-459; 582-598 | 65 | reported | what there was |
+| Two keys alone | 223; 262 | 55 | silent for a second | [tried, and undone](bugs/lost_last_entry.md) |
+| A *witness*: a third copy of each entry, swapped into one of the process's own keys | 229-246; 266-340 | 81 | repaired | [a prototype](prototypes/witness.patch), for `78f40ed8` |
+| **Marks: the roll call tells the sponsors how far the log goes** | below | 57 | reported | chosen |
+
+The first and third rows are from one study, at 4,000 batches a second. The witness also survives the death of every process. But it puts several tenants' rows in one object, which erasure must then chase, and every reader of a floor must read it too.
+Its prototype has 530 lines, and its author expected twice that. The marks have about 600, and no stored form.
+
+## Decisions
+
+- **A table of 1,024 places, and numbered changes.** To send every open mark with every call would be 20 KB a call with 200 busy namespaces. A sponsor's yes says how far it has been told, so a call carries only what has changed, and a query's is the old message.
+  A map by name was dropped on paper: a sponsor that is seldom called would keep marks whose settling its node has forgotten. A low-water mark fails with one stuck floor.
+- **A word always brings its marks.** To raise the floors first would add three round trips to the takeover of a busy namespace. The claim records its mark in the head instead, for nothing. Only the *roster's* record waits for the floors, since that is all a later claimant has.
+- **A claim checks the floor that it reads beside its swap.** Its first read comes before the fence, and a sponsor may raise the floor and be struck in between. That read existed, so this costs nothing.
+- **No floor is raised once the head has been claimed.** A mark travels *with* the proof, so one sponsor can hold that of a deposed owner's late entry, in place of lost seals. The floor would then refuse the true head.
+- **New sponsors are told before they are named.** Otherwise a node that replaces one holder leaves the other outside some fence. To wait for the floors would do too, but one stuck floor would then keep a node's sponsors from ever changing.
+- **Evidence first asks for words.** Evidence of one dead holder and the word of the third sponsor make a fence that leaves the live holder out.
+- **Settled marks stay until their place is wanted.** So a follower can ask beside its read of the floor, and not before it. It also notices a copy of the bucket that is current but for the last writes.
+- **The floor is swapped every 0.7 s,** which is a second less two round trips. A write waits only until the floor is under a second behind again, and not for its own entry.
+- **The check is not repeated after a hedge.** That gave an earlier prototype a p99 of 400-427 ms. It is repeated after a pause, or PUTs of over a second.
+
+## What failed
+
+- **Reading back the floor in place of the previous entry.** With the pulse alone, a copy that lacks the last write passes. The first draft read the entry only while the floor lacked it. But the floor's late swap lands on the copy, and vouches for an entry that is not there.
+  That was also the cause of an expected failure. The entry is now read for as long as it is unindexed.
+- **Choosing the floor, and then waiting for a store that takes one write a second.** Each floor was a second old when it landed, so every write found it late and waited again. The keeper now waits first.
+- **A first model with a state for each holder's swap** did not finish. A holder now forgets its mark as soon as it may, which is the worst case.
+- **The first test of a follower's question** passed with the question left out, since another entry was in doubt. The planted bug showed that.
+
+## What is given back
+
+Each needs a broken assumption.
+
+- The store loses both keys of an entry, and within that second its owner is lost with a quorum of its sponsors. In a cluster of two, that is one sponsor. One that can reach neither the bucket nor any claimant counts as lost.
+- A write is in flight, for under a second, when its endpoint is switched to a copy.
+
+[The tests that changed](retired-tests/marks.md) are listed apart.
