@@ -6,6 +6,7 @@ The testers and reviewers that these pages mention were language models.
 
 ## Start here
 - [The job and the target](job-and-target.md)
+- [Where the time goes](where-time-goes.md)
 - [The baseline](baseline.md)
 - [From the baseline to the headline](query-path.md)
 - [The headline with sponsors and the sieve](headline-with-sponsors.md)
