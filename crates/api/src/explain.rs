@@ -118,6 +118,14 @@ impl Plan<'_> {
             Filter::And(parts) => ("all of", &parts[..]),
             Filter::Or(parts) => ("any of", &parts[..]),
             Filter::Not(inner) => ("not", std::slice::from_ref(&**inner)),
+            Filter::Selected(field, _, select) => {
+                let (name, selected) = (self.name(*field), self.name(select.field));
+                self.line(
+                    depth,
+                    format!("{name} is, from its column, the {selected} of a row that matches"),
+                );
+                return self.filter(depth + 1, &select.filter);
+            }
             test => {
                 let name = self.names(test.fields().into_iter());
                 return self.line(depth, format!("{name} {}", describe(test)));

@@ -4,7 +4,7 @@
 use std::fmt;
 
 use freshet_model::request::limits::{MAX_FILTER_CLAUSES, MAX_FILTER_DEPTH, MAX_QUERY_BYTES};
-use freshet_model::request::{Expression, Operand};
+use freshet_model::request::{Expression, Operand, SelectRequest, excerpt};
 use freshet_model::{Error, Operator, refuse};
 use serde::de::{self, DeserializeSeed, IgnoredAny, IntoDeserializer, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -61,16 +61,17 @@ impl<'de> Visitor<'de> for Clause<'_> {
         formatter.write_str(FORMS)
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Expression, A::Error> {
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut parts: A) -> Result<Expression, A::Error> {
         *self.count += 1;
         self.check_limits().map_err(abort)?;
         let Text(first) = parts.next_element()?.ok_or_else(misshapen)?;
-        let second = SecondPart { first: &first, clause: self };
+        let second =
+            SecondPart { first: &first, clause: Clause { depth: self.depth, count: self.count } };
         let expression = match parts.next_element_seed(second)?.ok_or_else(misshapen)? {
             Second::Connected(expression) => expression,
             Second::Operator(operator) => {
                 let operand = parts.next_element()?.ok_or_else(misshapen)?;
-                let operand = parse_operand(&first, operand).map_err(abort)?;
+                let operand = parse_operand(&first, operand, self.inner())?;
                 Expression::Compare(first.into(), operator, operand)
             }
             Second::TokenOperator(operator) => {
@@ -94,7 +95,9 @@ impl<'de> Visitor<'de> for Clause<'_> {
 impl Clause<'_> {
     fn check_limits(&self) -> Result<(), Error> {
         if self.depth > MAX_FILTER_DEPTH {
-            refuse!("And, Or and Not may be nested at most {MAX_FILTER_DEPTH} deep");
+            refuse!(
+                "And, Or and Not may be nested at most {MAX_FILTER_DEPTH} deep, counting `$select`"
+            );
         }
         if *self.count > MAX_FILTER_CLAUSES {
             refuse!("a filter may have at most {MAX_FILTER_CLAUSES} clauses");
@@ -166,17 +169,36 @@ impl<'de> Visitor<'de> for SecondPart<'_> {
     }
 }
 
-fn parse_operand(name: &str, raw: &RawValue) -> Result<Operand, Error> {
+/// `inner` reads the filter of a subquery, which so counts towards the limits of the whole.
+fn parse_operand<E: de::Error>(name: &str, raw: &RawValue, inner: Clause) -> Result<Operand, E> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
-    struct Reference {
+    struct Reference<'a> {
         #[serde(rename = "$ref_new")]
-        attribute: String,
+        new: Option<String>,
+        #[serde(rename = "$select")]
+        select: Option<String>,
+        #[serde(borrow)]
+        filters: Option<&'a RawValue>,
     }
-    if is_object(raw) {
-        return Ok(Operand::New(parse_part::<Reference>(name, raw)?.attribute));
+    if !is_object(raw) {
+        return literal(name, raw).map(Operand::Literal).map_err(abort);
     }
-    literal(name, raw).map(Operand::Literal)
+    match parse_part(name, raw).map_err(abort)? {
+        Reference { new: Some(attribute), select: None, filters: None } => {
+            Ok(Operand::New(attribute))
+        }
+        Reference { new: None, select: Some(name), filters } => {
+            let filter =
+                filters.map(|raw| inner.deserialize(raw)).transpose().map_err(E::custom)?;
+            let filter = filter.unwrap_or(Expression::And(Vec::new()));
+            Ok(Operand::Select(Box::new(SelectRequest { name, filter })))
+        }
+        _ => Err(E::custom(format_args!(
+            r#"{}: expected {{"$ref_new": attribute}} or {{"$select": attribute, "filters": filter}}"#,
+            excerpt(name)
+        ))),
+    }
 }
 
 fn misshapen<E: de::Error>() -> E {

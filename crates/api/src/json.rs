@@ -300,6 +300,9 @@ pub fn literal(name: &str, raw: &RawValue) -> Result<Literal, Error> {
     let commas = memchr::memchr_iter(b',', inside.as_bytes()).count().min(MAX_ARRAY_ELEMENTS);
     let _memory = Scratch::of(commas as u64 * PARSED_ELEMENT_BYTES + inside.len() as u64);
     let Elements::<&RawValue, MAX_ARRAY_ELEMENTS>(elements) = parse_part(name, raw)?;
+    if elements.iter().any(|element| element.get().starts_with(['{', '['])) {
+        return Literal::json(name, raw.get());
+    }
     let elements = elements.into_iter().map(|element| scalar(name, element));
     Ok(Literal::List(elements.collect::<Result<_, _>>()?))
 }
@@ -313,11 +316,7 @@ fn scalar(name: &str, raw: &RawValue) -> Result<Literal, Error> {
             Some(text) => Literal::String(text.into()),
             None => refuse!("`{}` has a string that is not valid Unicode", excerpt(name)),
         },
-        Some(b'{') => refuse!("`{}` cannot be or hold an object: values are flat", excerpt(name)),
-        Some(b'[') => {
-            let feature = format!("an array of arrays, or multi-vector, in `{}`", excerpt(name));
-            return Err(unsupported(&feature));
-        }
+        Some(b'{') => return Literal::json(name, raw.get()),
         _ => Literal::number(raw.get()),
     })
 }

@@ -65,6 +65,7 @@ struct QueryBody<'a> {
     aggregate_by: Option<AggregateBody<'a>>,
     vector_encoding: Option<VectorEncoding>,
     consistency: Option<Object<Consistency>>,
+    unknown_attributes: Option<UnknownAttributes>,
     /// Put aside rather than parsed in place, so that nesting them cannot recurse.
     queries: Option<Elements<&'a RawValue, MAX_SUBQUERIES>>,
     group_by: Option<&'a RawValue>,
@@ -81,6 +82,13 @@ fn present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Op
 enum VectorEncoding {
     Float,
     Base64,
+}
+
+#[derive(PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum UnknownAttributes {
+    Error,
+    Null,
 }
 
 /// Checked and then dropped, since every query is served as `strong`.
@@ -165,8 +173,12 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     }
     let base64_vectors = query.vector_encoding.take() == Some(VectorEncoding::Base64);
     let options = ReplyOptions { base64_vectors, multi: query.queries.is_some(), fusion: None };
+    let unknown_is_null = query.unknown_attributes.take() == Some(UnknownAttributes::Null);
     let Some(Elements(queries)) = query.queries.take() else {
-        return Ok((QueryRequest(vec![query.into_subquery()?]).with_probes(), options));
+        return Ok((
+            QueryRequest(vec![query.into_subquery(unknown_is_null)?]).with_probes(),
+            options,
+        ));
     };
     let (mut fusing, is_page) = (None, query.rerank_by.is_some() && query.offset.is_some());
     if let Some(raw) = query.rerank_by {
@@ -185,7 +197,7 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
         let Object::<QueryBody>(query) = parse_part("queries", raw)?;
         let computed_bytes = query.compute_attributes.map_or(0, |it| it.get().len() as u64);
         hold(copies * computed_bytes * RESIDENT_PER_QUERY_BYTE);
-        query.into_subquery()
+        query.into_subquery(unknown_is_null)
     };
     let mut queries: Vec<Subquery> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
     queries.iter_mut().for_each(|query| query.is_page |= is_page);
@@ -250,7 +262,7 @@ impl QueryBody<'_> {
         ]))
     }
 
-    fn into_subquery(mut self) -> Result<Subquery, Error> {
+    fn into_subquery(mut self, unknown_is_null: bool) -> Result<Subquery, Error> {
         if self.rerank_by.is_some() {
             refuse!("`rerank_by` must stand beside `queries`");
         }
@@ -258,6 +270,7 @@ impl QueryBody<'_> {
             ("queries", self.queries.is_some()),
             ("consistency", self.consistency.is_some()),
             ("vector_encoding", self.vector_encoding.is_some()),
+            ("unknown_attributes", self.unknown_attributes.is_some()),
         ]) {
             refuse!("`{field}` belongs to the whole request, not to one of its `queries`");
         }
@@ -302,6 +315,7 @@ impl QueryBody<'_> {
             output,
             is_fused: false,
             is_probe: false,
+            unknown_is_null,
         })
     }
 

@@ -523,6 +523,7 @@ impl Buffer {
             Scalar::Uuid(bytes) => self.quoted(uuid::Uuid::from_bytes(*bytes)),
             Scalar::Datetime(milliseconds) => self.quoted(format_datetime(*milliseconds)),
             Scalar::Bytes(bytes) => self.quoted(STANDARD.encode(bytes)),
+            Scalar::Json(text) => self.text(text).count(),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use freshet_model::request::{Literal, Table, VECTOR, vector_from_base64, vector_from_numbers};
 use freshet_model::{Error, Vector, refuse};
-use serde::de::{DeserializeSeed, MapAccess, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
@@ -29,7 +29,19 @@ fn cell(name: &str, raw: &RawValue) -> Result<Literal, Error> {
     if name == VECTOR && raw.get() != "null" && !is_embed(raw) {
         return json::vector(name, raw).map(Literal::Vector);
     }
-    if is_object(raw) { edit(name, raw) } else { json::literal(name, raw) }
+    if is_object(raw) && is_edit(raw) { edit(name, raw) } else { json::literal(name, raw) }
+}
+
+/// Whether an object has `$add` or `$remove`. A misshapen edit must not be stored as `json`.
+fn is_edit(object: &RawValue) -> bool {
+    let mut has_either = false;
+    let note = EachMember::new(|key: &str, IgnoredAny| {
+        has_either |= matches!(key, "$add" | "$remove");
+        Ok(())
+    });
+    // A key that cannot be read is refused either way.
+    let _ = object.get().contains(['$', '\\']).then(|| object.deserialize_map(note));
+    has_either
 }
 
 /// `{"$add": [...], "$remove": [...]}`. Binding refuses it anywhere but in a patch of an array.
@@ -47,7 +59,7 @@ fn edit(name: &str, raw: &RawValue) -> Result<Literal, Error> {
         || arrays.iter().flatten().any(|it| inside_array(it).is_none())
     {
         refuse!(
-            "`{name}` cannot be or hold an object: values are flat, though a patch may give an array \
+            "`{name}` has an object with `$add` or `$remove`, which is only for a patch to give an array \
              {{\"$add\": [...], \"$remove\": [...]}}"
         );
     }

@@ -1,8 +1,10 @@
 //! The `schema` of a write, and a schema as replies show it.
 
-use freshet_model::request::limits::{MAX_ATTRIBUTES, MAX_FULL_TEXT_SEARCH_BYTES, MAX_VECTORS};
+use freshet_model::request::limits::{
+    MAX_ATTRIBUTES, MAX_FULL_TEXT_SEARCH_BYTES, MAX_PATHS, MAX_VECTORS,
+};
 use freshet_model::request::{Declaration, DeclaredType, VECTOR, excerpt, unsupported};
-use freshet_model::{Error, Metric, RecallTarget, Schema, refuse};
+use freshet_model::{Error, Metric, RecallTarget, ScalarType, Schema, ValueType, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
@@ -52,9 +54,13 @@ struct AttributeSchema<'a> {
     #[serde(default, deserialize_with = "even_if_null")]
     embed: Option<&'a RawValue>,
     sparse_knn: Option<&'a RawValue>,
+    paths: Option<Paths>,
     drop: Option<bool>,
     settled: Option<bool>,
 }
+
+/// There is room to drop all of an attribute's paths, and declare as many others.
+type Paths = Members<Option<String>, { 2 * MAX_PATHS }>;
 
 /// The form that metadata shows, so that a schema can be read from one namespace and given to
 /// another.
@@ -105,6 +111,9 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
     };
     let full_text_search =
         entry.full_text_search.map(|raw| full_text_setting(&field, raw)).transpose()?;
+    let paths = entry.paths.into_iter().flat_map(|Members(paths)| paths);
+    let paths = paths.map(|(keys, it)| Ok((keys, it.map(|it| path_type(&name, &it)).transpose()?)));
+    let paths = paths.collect::<Result<_, Error>>()?;
     let AttributeSchema { filterable, nullable, glob, regex, fuzzy, .. } = entry;
     Ok(Declaration {
         name,
@@ -119,9 +128,17 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
         regex,
         fuzzy,
         embed: entry.embed.map(|raw| embed::parse_declarations(&field, raw)).transpose()?,
+        paths,
         drop: false,
         settles: entry.settled == Some(true),
     })
+}
+
+fn path_type(name: &str, text: &str) -> Result<ValueType, Error> {
+    match DeclaredType::parse(name, text)? {
+        DeclaredType::Value(value_type) => Ok(value_type),
+        other => refuse!("a path of `{}` cannot have the type {other}", excerpt(name)),
+    }
 }
 
 impl AttributeSchema<'_> {
@@ -129,6 +146,7 @@ impl AttributeSchema<'_> {
         let Self { type_name, filterable, nullable, regex, glob, fuzzy, .. } = self;
         let Self { ann, full_text_search, embed, sparse_knn, .. } = self;
         type_name.is_some()
+            || self.paths.is_some()
             || [filterable, nullable, regex, glob, fuzzy, &self.settled]
                 .iter()
                 .any(|it| it.is_some())
@@ -175,7 +193,7 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
         }
         entries.insert(vector.name.clone(), described);
     }
-    for (_, attribute) in schema.live_attributes() {
+    for (_, attribute) in schema.live_attributes().filter(|(_, it)| it.as_path().is_none()) {
         let setting = attribute.text_options().map(|options| json!(options));
         let type_name = DeclaredType::from(attribute).to_string();
         let mut described = entry(type_name, Some(attribute.filterable), setting);
@@ -186,6 +204,11 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
         }
         if let Some(embed) = embed::describe(schema, &attribute.name) {
             described["embed"] = embed;
+        }
+        if attribute.element == ScalarType::Json {
+            for (_, keys, path) in schema.paths_of(&attribute.name) {
+                described["paths"][keys] = path.value_type().to_string().into();
+            }
         }
         entries.insert(attribute.name.clone(), described);
     }

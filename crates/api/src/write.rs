@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_governor::hold;
 use freshet_model::request::limits::{MAX_PATTERNS, MAX_QUERY_BYTES, RESIDENT_PER_QUERY_BYTE};
-use freshet_model::request::{ByFilter, Expression, Operations, Table, WriteRequest};
+use freshet_model::request::{ByFilter, Expression, Operand, Operations, Table, WriteRequest};
 use freshet_model::text::Pattern;
 use freshet_model::{CopyKind, CopyRequest, Error, Metric, refuse};
 use serde::Deserialize;
@@ -46,6 +46,7 @@ struct WriteBody<'a> {
     upsert_condition: Option<&'a RawValue>,
     patch_condition: Option<&'a RawValue>,
     delete_condition: Option<&'a RawValue>,
+    write_condition: Option<Object<WriteCondition<'a>>>,
     distance_metric: Option<DistanceMetric>,
     schema: Option<SchemaBody<'a>>,
     return_affected_ids: Option<bool>,
@@ -77,6 +78,13 @@ struct PatchByFilter<'a> {
     #[serde(borrow)]
     filters: &'a RawValue,
     patch: Patch,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WriteCondition<'a> {
+    #[serde(borrow)]
+    none_match: &'a RawValue,
 }
 
 /// Parses the body of a write, a copy or a branch.
@@ -190,6 +198,10 @@ impl WriteBody<'_> {
             shards: None,
             encryption: None,
             create_namespace: self.create_namespace,
+            none_match: optional_filter(
+                "write_condition.none_match",
+                self.write_condition.map(|it| it.0.none_match),
+            )?,
             delete_by_filter: delete_by_filter.transpose()?,
             patch_by_filter: patch_by_filter.transpose()?,
             upserts: join(self.upsert_rows, self.upsert_columns)?,
@@ -218,6 +230,7 @@ fn count_patterns(filter: &Expression) -> usize {
     match filter {
         Expression::And(parts) | Expression::Or(parts) => parts.iter().map(count_patterns).sum(),
         Expression::Not(inner) => count_patterns(inner),
+        Expression::Compare(.., Operand::Select(select)) => count_patterns(&select.filter),
         Expression::Pattern(..) => 1,
         _ => 0,
     }

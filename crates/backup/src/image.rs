@@ -43,7 +43,8 @@ impl Stored for Image {
 
     /// Its segments and entries may use any of them. The last release must still be able to restore it.
     fn required_features(&self) -> Vec<Feature> {
-        features::BASELINE.into()
+        let newest = self.contents.schema.needs_format_8().then_some(features::FORMAT_8);
+        features::BASELINE.iter().copied().chain(newest).collect()
     }
 }
 

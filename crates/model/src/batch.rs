@@ -23,6 +23,8 @@ const SORTED_VALUE_NANOS: u64 = 50;
 pub struct Batch {
     /// The schema afterwards: the very same `Arc` if the batch leaves it alone.
     pub schema: Arc<Schema>,
+    /// All must hold of the documents before it.
+    pub guards: Vec<Guard>,
     /// Deletes the matching documents.
     pub delete_by_filter: Option<Selection>,
     /// Patches the matching documents.
@@ -41,6 +43,15 @@ pub struct Batch {
     pub delete_condition: Option<Condition>,
     /// Whether the outcome lists ids as well as counting them.
     pub return_affected_ids: bool,
+}
+
+/// Something that no document may match, if a batch is to be applied at all.
+#[derive(Clone, Debug)]
+pub struct Guard {
+    /// Which.
+    pub filter: Filter,
+    /// The batch's answer if one does.
+    pub refusal: Error,
 }
 
 /// The documents that a by-filter operation touches.

@@ -43,6 +43,11 @@ pub enum Error {
         "namespace '{0}' exists; to get an earlier one of that name back, copy it with `as_of`"
     )]
     NameInUse(String),
+    /// A row matches what the write's `write_condition` rules out.
+    #[error(
+        "the `write_condition` does not hold: a row matches its `none_match`, so nothing was written"
+    )]
+    ConditionFailed,
     /// The API key has reached a limit on what it may store.
     #[error("{0}")]
     OverQuota(String),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use freshet_governor::{Scratch, spend};
 
 use crate::text::{Fragmenting, Fuzzy, Pattern, Required, TokenTest};
-use crate::{AttributeId, Document, Field, Scalar};
+use crate::{AttributeId, Document, Field, Scalar, ScalarType, Select};
 
 /// Roughly what it takes to test one value.
 const TEST_NANOS: u64 = 10;
@@ -39,6 +39,8 @@ pub enum Filter {
     Tokens(AttributeId, Arc<TokenTest>),
     /// The field is present, and its value passes a test that no index can answer.
     Value(Field, Arc<ValueTest>),
+    /// Stands for an `In` whose list, of the field's type, a subquery has yet to [give](Self::fill).
+    Selected(Field, ScalarType, Arc<Select>),
 }
 
 /// A test that needs the stored value. It is bound beside whatever weaker test an index can
@@ -122,7 +124,7 @@ impl Filter {
             Self::And(parts) | Self::Or(parts) => parts.iter().flat_map(Self::fields).collect(),
             Self::Not(inner) => inner.fields(),
             Self::Tokens(attribute, _) => vec![Field::Attribute(*attribute)],
-            Self::IsNull(field) | Self::In(field, _) => vec![*field],
+            Self::IsNull(field) | Self::In(field, _) | Self::Selected(field, ..) => vec![*field],
             Self::Range(field, ..) | Self::Value(field, _) => vec![*field],
         }
     }
@@ -135,6 +137,7 @@ impl Filter {
                 Self::Not(inner) => inner.cloned_bytes(),
                 Self::In(_, list) => size_of_val(&list[..]) as u64,
                 Self::IsNull(_) | Self::Range(..) | Self::Tokens(..) | Self::Value(..) => 0,
+                Self::Selected(..) => 0,
             }
     }
 
@@ -194,6 +197,7 @@ impl Filter {
                 document.get(*attribute).is_some_and(|value| test.matches(value.texts()))
             }
             Self::Value(field, test) => document.field(*field).is_some_and(|it| test.matches(it)),
+            Self::Selected(..) => unreachable!("subqueries are answered first"),
         }
     }
 }

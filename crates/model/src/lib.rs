@@ -5,6 +5,7 @@
 
 mod batch;
 mod computed;
+mod derived;
 mod document;
 mod encryption;
 mod error;
@@ -19,6 +20,7 @@ mod recall;
 pub mod request;
 mod schema;
 mod score;
+mod select;
 mod term;
 pub mod text;
 mod value;
@@ -26,6 +28,7 @@ mod worth;
 
 pub use batch::*;
 pub use computed::*;
+pub use derived::{Derivations, Source};
 pub use document::*;
 pub use encryption::{CustomerKey, Encryption};
 pub use error::*;
@@ -39,6 +42,7 @@ pub use query::*;
 pub use recall::*;
 pub use schema::*;
 pub use score::*;
+pub use select::{Select, Selected, Stage};
 pub use term::{Binary, DateUnit, Term, Unary};
 pub use value::*;
 pub use worth::Worth;

@@ -59,6 +59,11 @@ impl Operator {
         }
     }
 
+    /// Whether it is the complement of another.
+    pub(crate) fn is_negated(self) -> bool {
+        matches!(self, Self::NotEq | Self::NotIn | Self::NotContains | Self::NotContainsAny)
+    }
+
     pub(crate) fn expects(self, array: bool) -> Expects {
         match self {
             Self::Eq | Self::NotEq if array => Expects::ArrayOrNull,

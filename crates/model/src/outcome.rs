@@ -138,6 +138,12 @@ impl Answer {
         if let Self::Rows(rows) = self { rows } else { &[] }
     }
 
+    /// The values that its last aggregate has, if that is a `Distinct`.
+    pub fn into_values(self) -> Vec<Scalar> {
+        let last = if let Self::Aggregates(mut all) = self { all.pop() } else { None };
+        if let Some((_, Aggregated::Values(values))) = last { values } else { Vec::new() }
+    }
+
     /// As [`Self::rows`].
     pub fn into_rows(self) -> Vec<Row> {
         if let Self::Rows(rows) = self { rows } else { Vec::new() }

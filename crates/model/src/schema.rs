@@ -1,5 +1,6 @@
 //! A namespace's schema. It only grows: an attribute keeps its number and its type for ever, even
-//! once it is dropped. An array gets the type of its elements with the first of them.
+//! once it is dropped. An array gets the type of its elements with the first of them. A type that widens
+//! is a new attribute, which is [derived](crate::Source) from the old.
 //!
 //! So a segment or log entry that was written under an older schema reads the same under every later
 //! one, and changing the schema rewrites nothing. The id and the vectors' numbers can change only while the schema
@@ -11,7 +12,7 @@ use freshet_format::{Unknown, lossless};
 use serde::{Deserialize, Serialize};
 
 use crate::text::TextOptions;
-use crate::{Document, Filter, RecallTarget, Scalar};
+use crate::{Document, Filter, RecallTarget, Scalar, Source};
 
 /// Begins the name of a hidden attribute. No client's name may.
 const HIDDEN: char = '$';
@@ -62,11 +63,12 @@ pub enum ScalarType {
     Uuid,
     Datetime,
     Bytes,
+    Json,
 }
 
 impl ScalarType {
     /// Every one.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Bool,
         Self::Int,
         Self::Uint,
@@ -75,7 +77,13 @@ impl ScalarType {
         Self::Uuid,
         Self::Datetime,
         Self::Bytes,
+        Self::Json,
     ];
+
+    /// Whether its values can be filtered, ordered and grouped, and be the elements of an array.
+    pub fn is_comparable(self) -> bool {
+        !matches!(self, Self::Bytes | Self::Json)
+    }
 
     /// Its name in the API.
     pub fn name(self) -> &'static str {
@@ -88,6 +96,7 @@ impl ScalarType {
             Self::Uuid => "uuid",
             Self::Datetime => "datetime",
             Self::Bytes => "bytes",
+            Self::Json => "json",
         }
     }
 }
@@ -144,6 +153,9 @@ pub struct Attribute {
     /// so `element` is only a stand-in, which the first real element or a declaration replaces.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub untyped: bool,
+    /// Set if it is a path, or has replaced a narrower attribute. It needs `format-8`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<Source>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -163,6 +175,7 @@ impl Attribute {
             fuzzy: false,
             dropped: false,
             untyped: false,
+            source: None,
             unknown: Unknown::NONE,
         }
     }
@@ -394,8 +407,10 @@ impl Schema {
         self.vectors.push(VectorAttribute { presence, ..vector });
     }
 
-    /// Takes away its name and its options. With those it loses its indexes too.
+    /// Takes away its name and its options. With those it loses its indexes too, and its paths.
     pub fn drop_attribute(&mut self, id: AttributeId) {
+        let paths = self.paths_of(&self.attributes[usize::from(id.0)].name).map(|(path, ..)| path);
+        Vec::from_iter(paths).into_iter().for_each(|path| self.drop_attribute(path));
         let attribute = &mut self.attributes[usize::from(id.0)];
         let embedded = self.vectors.iter_mut().filter(|it| it.embeds(&attribute.name));
         embedded.for_each(|vector| vector.embedding = None);

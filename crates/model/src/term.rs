@@ -17,6 +17,8 @@ pub enum Term {
     Field(Field),
     /// A number, in the type of the operand beside it.
     Constant(Scalar),
+    /// What an attribute that no row has ever had comes to.
+    Null,
     /// A function of one term.
     Unary(Unary, Arc<Term>),
     /// A function of two terms of the same type.
@@ -73,7 +75,7 @@ impl Term {
 
     fn operands(&self) -> &[Self] {
         match self {
-            Self::Field(_) | Self::Constant(_) => &[],
+            Self::Field(_) | Self::Constant(_) | Self::Null => &[],
             Self::Unary(_, operand) => std::slice::from_ref(operand),
             Self::Binary(_, operands) => &operands[..],
         }
@@ -96,6 +98,7 @@ impl Term {
             Self::Field(Field::Id) => schema.id,
             Self::Field(Field::Attribute(id)) => schema.attributes[usize::from(id.0)].element,
             Self::Constant(value) => value.scalar_type(),
+            Self::Null => ScalarType::Int,
             Self::Unary(Unary::DateTrunc(_), _) => ScalarType::Datetime,
             Self::Unary(Unary::DatePart(_), _) => ScalarType::Uint,
             Self::Unary(Unary::Cast(target), _) => *target,
@@ -114,6 +117,7 @@ impl Term {
         Ok(match self {
             Self::Field(field) => read(*field)?,
             Self::Constant(value) => Some(value.clone()),
+            Self::Null => None,
             Self::Unary(function, operand) => {
                 operand.evaluate(read)?.map(|value| function.apply(&value)).transpose()?
             }

@@ -30,6 +30,8 @@ pub enum Scalar {
     Datetime(i64),
     /// `bytes`
     Bytes(#[serde(with = "byte_string")] Arc<[u8]>),
+    /// `json`, as it was written but for the white space between its tokens.
+    Json(Arc<str>),
 }
 
 impl Scalar {
@@ -44,6 +46,7 @@ impl Scalar {
             Self::Uuid(_) => ScalarType::Uuid,
             Self::Datetime(_) => ScalarType::Datetime,
             Self::Bytes(_) => ScalarType::Bytes,
+            Self::Json(_) => ScalarType::Json,
         }
     }
 
@@ -67,7 +70,7 @@ impl Scalar {
         match self {
             Self::Bool(_) => 1,
             Self::Int(_) | Self::Uint(_) | Self::Float(_) | Self::Datetime(_) => 8,
-            Self::String(text) => 4 + text.len() as u64,
+            Self::String(text) | Self::Json(text) => 4 + text.len() as u64,
             Self::Uuid(_) => 16,
             Self::Bytes(bytes) => 4 + bytes.len() as u64,
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_cluster::Ticket;
 use freshet_host::Instant;
-use freshet_model::Name;
+use freshet_model::{Name, Selected};
 use serde::{Deserialize, Serialize};
 
 use crate::receipts::presence::Presence;
@@ -49,4 +49,7 @@ pub struct QueryText {
     pub body: Bytes,
     /// Whether that is compressed.
     pub gzipped: bool,
+    /// The values of those of its subqueries that have been answered. An earlier build cannot parse such a query.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub selected: Option<Arc<Selected>>,
 }

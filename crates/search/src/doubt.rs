@@ -51,8 +51,11 @@ impl Doubt {
 }
 
 impl Widened {
-    /// `None` if the answer depends on every row, as a count does, or a score.
+    /// `None` if the answer depends on every row, as a count does, or a score, or a subquery.
     pub fn new(mut query: Query) -> Option<Self> {
+        if query.has_subqueries() {
+            return None;
+        }
         let Output::Rows { ranking, offset, limit, projection } = &mut query.output else {
             return None;
         };

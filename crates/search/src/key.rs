@@ -29,7 +29,7 @@ impl<'a> Key<'a> {
             Scalar::Int(value) | Scalar::Datetime(value) => Self::of_signed(*value),
             Scalar::Uint(value) => Self::Number(*value),
             Scalar::Float(value) => Self::of_float(value.0),
-            Scalar::String(text) => Self::Bytes(text.as_bytes()),
+            Scalar::String(text) | Scalar::Json(text) => Self::Bytes(text.as_bytes()),
             Scalar::Uuid(bytes) => Self::Bytes(bytes),
             Scalar::Bytes(bytes) => Self::Bytes(bytes),
         }

@@ -25,6 +25,7 @@ pub(crate) enum Element<'a> {
     Uuid(#[serde(serialize_with = "at_once")] &'a [u8]),
     Datetime(i64),
     Bytes(#[serde(serialize_with = "at_once")] &'a [u8]),
+    Json(&'a str),
 }
 
 impl<'a> Element<'a> {
@@ -38,6 +39,7 @@ impl<'a> Element<'a> {
             Scalar::Uuid(bytes) => Self::Uuid(bytes),
             Scalar::Datetime(value) => Self::Datetime(*value),
             Scalar::Bytes(bytes) => Self::Bytes(bytes),
+            Scalar::Json(text) => Self::Json(text),
         }
     }
 
@@ -51,6 +53,7 @@ impl<'a> Element<'a> {
             Self::Uuid(bytes) => Scalar::Uuid(bytes.try_into().map_err(Damaged::new)?),
             Self::Datetime(value) => Scalar::Datetime(value),
             Self::Bytes(bytes) => Scalar::Bytes(bytes.into()),
+            Self::Json(text) => Scalar::Json(text.into()),
         })
     }
 
@@ -74,7 +77,7 @@ impl<'a> Element<'a> {
     /// As [`Scalar::logical_bytes`].
     pub fn logical_bytes(self) -> u64 {
         match self {
-            Self::String(text) => 4 + text.len() as u64,
+            Self::String(text) | Self::Json(text) => 4 + text.len() as u64,
             Self::Bytes(bytes) => 4 + bytes.len() as u64,
             Self::Uuid(bytes) => bytes.len() as u64,
             Self::Bool(_) => 1,
@@ -218,6 +221,32 @@ impl<'a> StoredRow<'a> {
         Ok(())
     }
 
+    /// Appends the row with the values of the ascending `attributes` as `change` leaves them.
+    pub fn append_changed(
+        self,
+        schema: &Schema,
+        attributes: &[AttributeId],
+        change: impl FnOnce(&mut Document),
+        out: &mut Vec<u8>,
+    ) -> Result<(), Damaged> {
+        let mut document = self.decode(schema, attributes)?;
+        change(&mut document);
+        let ((id, cells), mut elements) = (self.split()?, Vec::new());
+        let mut changed = document.attributes.iter().peekable();
+        append(&id, out);
+        for cell in cells {
+            let cell = cell?;
+            while let Some(earlier) = changed.next_if(|(id, _)| *id <= cell.attribute) {
+                append_cell(earlier, &mut elements, out);
+            }
+            if attributes.binary_search(&cell.attribute).is_err() {
+                append(&cell, out);
+            }
+        }
+        changed.for_each(|rest| append_cell(rest, &mut elements, out));
+        Ok(())
+    }
+
     /// The document with only `attributes`, which ascend, and no vectors.
     pub fn decode(self, schema: &Schema, attributes: &[AttributeId]) -> Result<Document, Damaged> {
         // It takes about a nanosecond for each byte.
@@ -245,12 +274,19 @@ impl<'a> StoredRow<'a> {
 pub(crate) fn encode(document: &Document, out: &mut Vec<u8>) {
     append(&Element::of(&document.id.0), out);
     let mut elements = Vec::new();
-    for (attribute, value) in &document.attributes {
-        elements.clear();
-        value.elements().iter().for_each(|scalar| append(&Element::of(scalar), &mut elements));
-        let array = matches!(value, Value::Array(_));
-        append(&Cell { attribute: *attribute, array, elements: &elements }, out);
-    }
+    document.attributes.iter().for_each(|it| append_cell(it, &mut elements, out));
+}
+
+/// `elements` is room to work in.
+fn append_cell(
+    (attribute, value): &(AttributeId, Value),
+    elements: &mut Vec<u8>,
+    out: &mut Vec<u8>,
+) {
+    elements.clear();
+    value.elements().iter().for_each(|scalar| append(&Element::of(scalar), elements));
+    let array = matches!(value, Value::Array(_));
+    append(&Cell { attribute: *attribute, array, elements }, out);
 }
 
 /// serde would write the same bytes one at a time.

@@ -8,6 +8,7 @@ use std::ops::{ControlFlow, Range};
 
 use freshet_format::{Damaged, ReadError, Reader, Round, RowRecord};
 use freshet_governor::{hold, release};
+use freshet_model::Schema;
 
 use crate::bitmap;
 use crate::blocks::{Blocks, ensure};
@@ -133,6 +134,22 @@ impl RowScan {
         let rows =
             if is_listed { Chosen::Listed(rows) } else { Chosen::Set(bitmap::of(end, &rows)) };
         Self { rows, next_row: 0 }
+    }
+
+    /// As [`Self::run`], with the values that `schema` has derived since the segment was built.
+    pub fn run_under(
+        &mut self,
+        schema: &Schema,
+        segment: &Segment,
+        reader: &Reader,
+        window: &mut Window,
+        mut visit: impl FnMut(u32, StoredRow<'_>) -> Result<(), Damaged>,
+    ) -> Result<(), ReadError> {
+        let mut completer = segment.completer(schema);
+        self.run(segment, reader, window, |row, stored| match &mut completer {
+            Some(completer) => visit(row, completer.complete(stored)?),
+            None => visit(row, stored),
+        })
     }
 
     pub fn run(

@@ -76,7 +76,9 @@ impl Snapshot {
 
     /// The same documents, under a schema that has grown from its own.
     pub fn with_schema(&self, schema: Arc<Schema>) -> Self {
-        Self::new(schema, self.0.segments.clone(), self.0.tail.clone())
+        let mut tail = self.0.tail.clone();
+        tail.derive(&schema);
+        Self::new(schema, self.0.segments.clone(), tail)
     }
 
     pub(crate) fn of_segments(schema: Arc<Schema>, segments: Vec<LiveSegment>) -> Self {
@@ -130,6 +132,7 @@ impl Snapshot {
         let mut segments = self.0.segments.clone();
         let wanted = (0..segments.len()).map(|index| (index, Lookup::Listed(&ids)));
         lookups.run(&mut segments, wanted, reader)?;
+        tail.derive(&schema);
         tail.compact(&schema);
         Ok(Self::new(schema, segments, tail))
     }
@@ -289,7 +292,12 @@ impl Snapshot {
             let Some(index) = segment.vector_index(&self.0.schema, attribute)? else { continue };
             let mut rows = hidden.live(segment.rows());
             if let Some(presence) = declared.presence {
-                let nulls = SegmentFilter::nulls(Field::Attribute(presence), segment, reader);
+                let nulls = SegmentFilter::nulls(
+                    Field::Attribute(presence),
+                    &self.0.schema,
+                    segment,
+                    reader,
+                );
                 bitmap::subtract(&mut rows, &round.attempt(nulls)?.unwrap_or_default());
             }
             holding.push((index, rows));

@@ -146,7 +146,7 @@ impl Request {
     pub(crate) fn query_text(&self) -> QueryText {
         match self.operation {
             Operation::Query | Operation::Part => {
-                QueryText { body: self.body.clone(), gzipped: self.gzipped }
+                QueryText { body: self.body.clone(), gzipped: self.gzipped, selected: None }
             }
             _ => QueryText::default(),
         }

@@ -157,7 +157,11 @@ impl From<Error> for Reply {
             retry_after: freshet_api::retry_after(&error),
             is_final: matches!(
                 error,
-                Error::Ambiguous | Error::BodyLost | Error::NameInUse(_) | Error::CopyFailed(_)
+                Error::Ambiguous
+                    | Error::BodyLost
+                    | Error::NameInUse(_)
+                    | Error::ConditionFailed
+                    | Error::CopyFailed(_)
             ),
             resend: match error {
                 Error::Overloaded { .. } | Error::Unavailable(_) | Error::Overtaken => Resend::Safe,

@@ -64,7 +64,9 @@ fn decode(bytes: &[u8], id: u64, mark_place: usize) -> Option<Version> {
         && !value.is_empty()
     {
         let number = match value.split_first() {
-            Some((&INT, digits)) => take_from_bytes::<i64>(digits).ok().map(|it| it.0 as u64),
+            Some((&INT, digits)) => {
+                take_from_bytes::<i64>(digits).ok().and_then(|it| it.0.try_into().ok())
+            }
             Some((&UINT, digits)) => take_from_bytes::<u64>(digits).ok().map(|it| it.0),
             _ => None,
         };

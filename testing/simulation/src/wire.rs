@@ -10,8 +10,8 @@ use http::{Method, Request};
 use serde_json::{Value, json};
 
 use crate::reference::{
-    Answer, Batch, Operation, Options, Query, Relevance, Row, Shape, Shaped, Space, TextSearch,
-    TokenFilter, Vector, distance, text,
+    Answer, Batch, Operation, Options, Query, Related, Relevance, Row, Shape, Shaped, Space,
+    TextSearch, TokenFilter, Vector, distance, half_weights, page, text,
 };
 
 /// Begins every row's mark, by which the row can be found in the bucket's raw bytes.
@@ -99,6 +99,18 @@ pub fn document(id: u64, row @ Row { born, stamp, score, shape }: Row) -> Value 
     if row.has_vector(id, Space::Second) {
         document["second"] = coordinates(Space::Second, Space::Second.vector(born, id));
     }
+    if shape.has_metadata {
+        let page = page(born, id).map_or(json!("none"), |it| below_zero(it).into());
+        document["meta"] = json!({"at": {"page": page}, "by": [{"born": born}, null]});
+    }
+    if shape.has_weight {
+        let halves = half_weights(born, id);
+        document["weight"] = if halves.is_multiple_of(2) {
+            below_zero(halves / 2).into()
+        } else {
+            (below_zero(halves / 2) as f64 + 0.5).into()
+        };
+    }
     if shape.has_text {
         // It tells a row whose text or second vector is null from one of another shape.
         document[if shape.has_second_vector { "has_both" } else { "has_text" }] = true.into();
@@ -114,7 +126,7 @@ fn coordinates(space: Space, vector: Vector) -> Value {
     vector[..dimensions].iter().map(|coordinate| *coordinate as f64).collect()
 }
 
-fn declare(schema: &mut Value, Options { text_search, is_stamp_unfilterable }: Options) {
+fn declare(schema: &mut Value, Options { text_search, is_stamp_unfilterable, .. }: Options) {
     let setting = text_search.map_or(json!(false), |search| {
         let (k1, b) = search.parameters();
         // A tokenizer that is left out would stay as it was.
@@ -172,6 +184,17 @@ fn write_body(batch: &Batch) -> Value {
     }
     if let Some(options) = batch.options {
         declare(&mut body["schema"], options);
+        if shape.has_metadata {
+            let paths = json!({"at.page": options.has_path.then_some("int")});
+            body["schema"]["meta"] = json!({"type": "json", "paths": paths});
+        }
+    }
+    if let Some((id, score)) = batch.unless {
+        let filter = json!(["And", [["id", "Eq", id], ["score", "Eq", score]]]);
+        body["write_condition"] = json!({"none_match": filter});
+    }
+    if let Some(id) = batch.delete_peers_of {
+        body["delete_by_filter"] = peers_of(&[id]);
     }
     if batch.upserts.last() >= Some(&BALLAST_ID) {
         body["schema"]["ballast"] = json!({"type": "string", "filterable": false});
@@ -211,6 +234,13 @@ fn query_body(query: &Query) -> Option<Value> {
         Query::Among(ref ids) => rows_where(json!(["id", "In", ids])),
         Query::Containing(ref filter) => rows_where(token_filter(filter)),
         Query::Shaped(ref shaped) => shaped_body(shaped),
+        Query::Related(Related::OnPage(page)) => {
+            rows_where(json!(["meta.at.page", "Eq", below_zero(page)]))
+        }
+        Query::Related(Related::Heavier(least)) => {
+            leniently(rows_where(json!(["weight", "Gt", below_zero(least)])))
+        }
+        Query::Related(Related::PeersOf(ref ids)) => leniently(rows_where(peers_of(ids))),
         Query::Latest(limit) => ranked(json!(["stamp", "desc"]), limit, None),
         Query::Keywords { ref words, limit, below } => {
             ranked(json!(["text", "BM25", words]), limit, below)
@@ -273,6 +303,22 @@ fn shaped_body(shaped: &Shaped) -> Value {
     }
 }
 
+/// A page or a weight as it is sent. Only numbers from zero up tell [versions](crate::versions) apart, and
+/// whether a record holds these as integers depends on the schema.
+fn below_zero(number: u64) -> i64 {
+    number as i64 - 10
+}
+
+fn peers_of(ids: &[u64]) -> Value {
+    json!(["score", "In", {"$select": "score", "filters": ["id", "In", ids]}])
+}
+
+/// So it can be asked before the first upsert.
+fn leniently(mut body: Value) -> Value {
+    body["unknown_attributes"] = "null".into();
+    body
+}
+
 fn score_below(limit: u64) -> Value {
     json!(["score", "Lt", limit])
 }
@@ -307,7 +353,11 @@ pub fn answer(
         }
         (
             Operation::Read(
-                Query::Keywords { .. } | Query::Containing(_) | Query::Latest(_) | Query::Shaped(_),
+                Query::Keywords { .. }
+                | Query::Containing(_)
+                | Query::Latest(_)
+                | Query::Shaped(_)
+                | Query::Related(Related::OnPage(_)),
             ),
             400,
         ) => Answer::Disallowed,
@@ -324,6 +374,7 @@ pub fn answer(
         (_, 200) => Answer::Yes,
         (_, 400) if reply["error"].as_str()?.contains("is read-only") => Answer::ReadOnly,
         (Operation::Read(query), 400) if query.needs_an_upsert() => Answer::Disallowed,
+        (Operation::Write(Batch { unless: Some(_), .. }), 409) => Answer::Occupied,
         (Operation::Copy(..), 400) | (Operation::Undelete, 409) => Answer::Occupied,
         (Operation::Branch { .. }, 400) if reply["error"].as_str()?.contains("too early") => {
             Answer::TooEarly
@@ -371,9 +422,14 @@ fn parse_row(query: &Query, value: &Value) -> Option<(u64, Row)> {
     let shape = Shape {
         has_text: value["has_text"] == true || value["has_both"] == true,
         has_second_vector: value["second"].is_array() || value["has_both"] == true,
+        has_metadata: value["meta"].is_object(),
+        has_weight: value["weight"].is_number(),
     };
     let row = Row { born, stamp: value["stamp"].as_u64()?, score: value["score"].as_u64()?, shape };
     let mut expected = document(id, row);
+    if value["weight"].is_f64() {
+        expected["weight"] = expected["weight"].as_f64().into();
+    }
     match *query {
         Query::Nearest { space, to, .. } => {
             expected["$dist"] = (distance(to, space.vector(born, id)) as f64).into();

@@ -21,7 +21,10 @@ const FAILURES: [(&str, &str); 13] = [
     ("404", "There is no such namespace."),
     ("405", "The path does not take this method."),
     ("408", "The body came too slowly."),
-    ("409", "A text index is still being built, or a name to undelete is in use."),
+    (
+        "409",
+        "A text index is still being built, a name to undelete is in use, or a `write_condition` does not hold.",
+    ),
     ("413", "The request is too large ever to be accepted."),
     ("422", "The request is JSON of the wrong shape."),
     ("424", "The store refuses the namespace's encryption key."),

@@ -62,7 +62,7 @@ fn found() -> Value {
         ("fragment_range", range(), "With `include_offsets`, where it lies in the value or element."),
         ("match_ranges", array(range()), "Likewise, where its matches lie."),
     ]);
-    let field = either(&[named("Value"), array(fragment)]);
+    let field = either(&[named("Stored"), array(fragment)]);
     let answer = [
         ("rows", array(with(row, "additionalProperties", field)), "Nulls are left out."),
         ("aggregations", map(named("Value")), "In place of `rows`, with `aggregate_by`."),
@@ -116,6 +116,7 @@ fn schema() -> Value {
         ("regex", boolean(), "Only when it is on."),
         ("fuzzy", boolean(), "Only when it is on."),
         ("embed", models::declaration(), "Only when it is on. A list, if several models embed it."),
+        ("paths", map(named("Type")), "Only for `json` that has some."),
         ("ann", either(&[boolean(), ann]), "Only for a vector."),
         ("nullable", boolean(), "Only when it is on."),
     ]))

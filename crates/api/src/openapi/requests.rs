@@ -21,6 +21,13 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Name", with(string(), "pattern", "^(@[0-9]{20}[.])?[A-Za-z0-9_.-]{1,128}$")),
         ("Id", either(&[with(unsigned(), "maximum", u64::MAX), text_id])),
         ("Value", either(&[scalar.clone(), array(scalar), null()])),
+        (
+            "Stored",
+            either(&[
+                named("Value"),
+                json!({"type": ["object", "array"], "description": "Of the type `json`."}),
+            ]),
+        ),
         ("Vector", either(&[numbers, with(string(), "contentEncoding", "base64")])),
         ("Metric", one_of(&metrics)),
         ("RecallTarget", with(with(number(), "minimum", 0.9), "maximum", 0.99)),
@@ -33,8 +40,8 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Computation", computation()),
         ("Expression", expression()),
         ("PatchValue", patch_value()),
-        ("Row", row("Value")),
-        ("Columns", columns("Value")),
+        ("Row", row("Stored")),
+        ("Columns", columns("Stored")),
         ("Batch", batch()),
         ("CopySource", copy_source()),
         ("Copy", copy()),
@@ -89,7 +96,7 @@ fn declaration() -> Value {
     ]);
     let text_search = either(&[boolean(), named("TextOptions")]);
     object(&[], [
-        ("type", named("Type"), "It can never change."),
+        ("type", named("Type"), "It can never change, except that `int` widens to `float`."),
         ("filterable", boolean(), "Whether queries may filter and order on the attribute."),
         ("ann", either(&[boolean(), ann]), "Required to declare a vector. A namespace may have up to 8."),
         ("nullable", boolean(), "For a vector: documents may lack it, patches may set it, and it may be added later."),
@@ -98,6 +105,7 @@ fn declaration() -> Value {
         ("regex", boolean(), "Enables `Regex`, and likewise."),
         ("fuzzy", boolean(), "Enables `Fuzzy`, and likewise."),
         ("embed", models::declaration(), "For a string: a model makes a vector of it. Null turns that off."),
+        ("paths", map(either(&[named("Type"), null()])), "For `json`: each of these keys, with dots between nested ones, can be filtered as `name.key`. Null drops one."),
         ("settled", boolean(), "For `id`: fixes the schema as a first upsert would."),
         ("drop", boolean(), "True, and alone: removes the attribute and its values."),
     ])
@@ -153,8 +161,12 @@ fn score() -> Value {
 fn filter() -> Value {
     let operators = Operator::ALL.map(|operator| operator.to_string());
     let reference = record([("$ref_new", string(), "An attribute of the row being written.")]);
+    let select =
+        ("$select", string(), "The values of this attribute, in the same namespace and snapshot.");
+    let select = object(&["$select"], [select, ("filters", named("Filter"), "Of which rows.")]);
     either(&[
         tuple(&[string(), json!({"enum": operators}), either(&[named("Value"), reference])]),
+        tuple(&[string(), one_of(&["In", "NotIn", "ContainsAny", "NotContainsAny"]), select]),
         tuple(&[one_of(&["And", "Or"]), array(named("Filter"))]),
         tuple(&[one_of(&["Not"]), named("Filter")]),
         with_keywords(&["ContainsAllTokens", "ContainsAnyToken"]),
@@ -212,7 +224,7 @@ fn patch_value() -> Value {
     let elements = || array(either(&[string(), number(), boolean()]));
     let remove = ("$remove", elements(), "Takes every copy of these out of an array.");
     let add = ("$add", elements(), "Then appends those of these that it lacks.");
-    either(&[named("Value"), with(object(&[], [remove, add]), "minProperties", 1)])
+    either(&[named("Stored"), with(object(&[], [remove, add]), "minProperties", 1)])
 }
 
 #[rustfmt::skip]
@@ -250,6 +262,7 @@ fn batch() -> Value {
         ("upsert_condition", named("Filter"), "An existing document is replaced only if it passes."),
         ("patch_condition", named("Filter"), "A document is patched only if it passes. Refused beside `patch_by_filter`."),
         ("delete_condition", named("Filter"), "A document is deleted only if it passes. Refused beside `delete_by_filter`."),
+        ("write_condition", record([("none_match", named("Filter"), "No row may match this.")]), "Unless it holds before the write, the reply is a 409 and nothing changes."),
         ("distance_metric", named("Metric"), "Required on the first write with vectors."),
         ("schema", named("Declarations"), "Types and options that are not to be inferred."),
         ("return_affected_ids", boolean(), "List the ids that were touched."),
@@ -371,7 +384,7 @@ fn query_fields() -> [Property; 15] {
 }
 
 #[rustfmt::skip]
-fn request_fields() -> [Property; 2] {
+fn request_fields() -> [Property; 3] {
     let consistency = object(&[], [
         ("level", one_of(&["strong", "eventual"]), "Both are served as strong."),
         ("max_staleness_seconds", unsigned(), "Only with `eventual`."),
@@ -379,6 +392,7 @@ fn request_fields() -> [Property; 2] {
     [
         ("consistency", consistency, "Every query sees every acknowledged write."),
         ("vector_encoding", one_of(&["float", "base64"]), "For the vectors in the reply."),
+        ("unknown_attributes", one_of(&["error", "null"]), "With `null`, an attribute that the schema lacks is null in every row."),
     ]
 }
 

@@ -188,6 +188,10 @@ impl Restorer<'_> {
                 is_resumed,
             };
             let restored = upload.run(image.clone()).await?;
+            // Only now is the last schema known, since it may be in the log.
+            if restored.contents.schema.needs_format_8() {
+                self.check_features(&[FORMAT_8]).await?;
+            }
             // A PUT of this run, or of the one that it resumes, may yet land. A purge must wait for that.
             if is_resumed || doubt.is_raised() {
                 put_marker(host, bucket, name, epoch).await?;

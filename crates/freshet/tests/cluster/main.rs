@@ -29,6 +29,7 @@ mod greedy;
 mod import_export;
 mod import_faithful;
 mod import_many;
+mod import_nested;
 mod import_ordinary;
 mod import_refusals;
 mod import_whole;

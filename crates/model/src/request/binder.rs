@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::fmt::Display;
 
 use super::excerpt;
-use super::limits::MAX_PATTERNS;
+use super::limits::{MAX_PATTERNS, MAX_SELECTS};
 use crate::{AttributeId, Error, Field, ScalarType, Schema, ValueType, refuse};
 
 /// What a filter selects rows for. One that changes them is held to stricter rules.
@@ -20,6 +20,8 @@ pub(super) struct Binder<'a> {
     /// While a highlight's ranking is bound, the attribute that `$fragment` stands for.
     pub fragment: Cell<Option<AttributeId>>,
     patterns: Cell<usize>,
+    selects: Cell<usize>,
+    may_select: Cell<bool>,
     is_negated: Cell<bool>,
     /// Whether a row whose initials are too close to tell is taken to match the whole expression.
     ties_match: Cell<bool>,
@@ -33,6 +35,8 @@ impl<'a> Binder<'a> {
             purpose,
             fragment: Cell::new(None),
             patterns: Cell::new(0),
+            selects: Cell::new(0),
+            may_select: Cell::new(false),
             is_negated: Cell::new(false),
             ties_match: Cell::new(false),
             has_ties: Cell::new(false),
@@ -61,7 +65,7 @@ impl<'a> Binder<'a> {
         &self,
         bind: impl Fn() -> Result<T, Error>,
     ) -> Result<(T, Option<T>), Error> {
-        let patterns = self.patterns.get();
+        let (patterns, selects) = (self.patterns.get(), self.selects.get());
         self.has_ties.set(false);
         self.ties_match.set(false);
         let surely = bind()?;
@@ -69,6 +73,7 @@ impl<'a> Binder<'a> {
             return Ok((surely, None));
         }
         self.patterns.set(patterns);
+        self.selects.set(selects);
         self.ties_match.set(true);
         Ok((surely, Some(bind()?)))
     }
@@ -90,6 +95,29 @@ impl<'a> Binder<'a> {
         self.purpose == Purpose::Write && self.is_negated.get()
     }
 
+    /// Binds a filter whose subqueries will be answered before it is used.
+    pub fn with_subqueries<T>(&self, bind: impl FnOnce() -> T) -> T {
+        self.may_select.set(true);
+        let bound = bind();
+        self.may_select.set(false);
+        bound
+    }
+
+    /// Counts a subquery, if one may stand here.
+    pub fn count_select(&self) -> Result<(), Error> {
+        self.selects.update(|count| count + 1);
+        if !self.may_select.get() {
+            refuse!(
+                "`$select` is only for a query's `filters`, `delete_by_filter`, `patch_by_filter` and \
+                 `write_condition`"
+            );
+        }
+        if self.selects.get() > MAX_SELECTS {
+            refuse!("a request may have at most {MAX_SELECTS} `$select`s");
+        }
+        Ok(())
+    }
+
     /// Counts a pattern that is about to be compiled, which costs far more than its length suggests.
     pub fn count_pattern(&self) -> Result<(), Error> {
         self.patterns.update(|count| count + 1);
@@ -108,8 +136,18 @@ pub(super) fn find_field(schema: &Schema, name: &str) -> Result<(Field, ValueTyp
     match schema.attribute(name) {
         Some((id, attribute)) => Ok((Field::Attribute(id), attribute.value_type())),
         None if schema.vector_named(name).is_some() => Err("a vector cannot be used here"),
+        None if enclosing_json(schema, name).is_some() => Err(
+            "attribute not found in schema: declare the path in the `paths` of its json attribute",
+        ),
         None => Err("attribute not found in schema"),
     }
+}
+
+/// The `json` attribute of which `name` could be a path.
+pub(super) fn enclosing_json(schema: &Schema, name: &str) -> Option<AttributeId> {
+    let mut wholes = schema.live_attributes().filter(|(_, it)| it.element == ScalarType::Json);
+    let encloses = |whole: &str| name.strip_prefix(whole).is_some_and(|it| it.starts_with('.'));
+    wholes.find(|(_, it)| encloses(&it.name)).map(|(id, _)| id)
 }
 
 /// A field that may be filtered and ordered on, or else why not.
@@ -118,6 +156,9 @@ pub(super) fn filterable_field(
     name: &str,
 ) -> Result<(Field, ValueType), &'static str> {
     match find_field(schema, name)? {
+        (_, ValueType { element: ScalarType::Json, .. }) => {
+            Err("attribute is not filterable, but the `paths` that its schema declares are")
+        }
         (Field::Attribute(id), _) if !schema.attributes[usize::from(id.0)].filterable => {
             Err("attribute is not filterable")
         }
@@ -139,6 +180,9 @@ pub(super) fn comparable_field(
 ) -> Result<Field, Error> {
     let problem = match find_field(schema, name) {
         Ok((_, ValueType { element: ScalarType::Bytes, .. })) => "bytes cannot be compared",
+        Ok((_, ValueType { element: ScalarType::Json, .. })) => {
+            "json cannot be compared, but its `paths` can"
+        }
         Ok((field, found)) if found.array == array => return Ok(field),
         Ok(_) if array => "`ForEachUnique` needs an array",
         Ok(_) => "it is an array",

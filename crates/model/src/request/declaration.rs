@@ -36,6 +36,8 @@ pub struct Declaration {
     pub fuzzy: Option<bool>,
     /// The embeddings that its text is to have, beside any others. An empty list turns them all off.
     pub embed: Option<Vec<EmbedDeclaration>>,
+    /// For a `json`: the keys of each path with dots between them, and its type, or `None` to drop it.
+    pub paths: Vec<(String, Option<ValueType>)>,
     /// Whether to drop the attribute. Nothing else is then set.
     pub drop: bool,
     /// For the id: whether to [settle](crate::Schema::settle) the schema, as a first upsert would.
@@ -73,6 +75,12 @@ impl DeclaredType {
         if let Some(element) = ScalarType::ALL.into_iter().find(|each| each.name() == element) {
             if array && element == ScalarType::Bytes {
                 return Err(unsupported("type `[]bytes`"));
+            }
+            if array && element == ScalarType::Json {
+                refuse!(
+                    "declare `{}` as json, not []json: that type holds arrays too",
+                    excerpt(name)
+                );
             }
             return Ok(Self::Value(ValueType { element, array }));
         }
@@ -133,8 +141,12 @@ impl Declaration {
     pub(super) fn check(&self) -> Result<(), Error> {
         let name = &self.name;
         check_attribute_name(name)?;
+        self.check_paths()?;
         match name.as_str() {
             _ if self.drop => Ok(()),
+            _ if !self.paths.is_empty() && (name == "id" || self.is_vector()) => {
+                refuse!("`paths` is only for the type json, which `{name}` does not have")
+            }
             _ if self.nullable.is_some() && !self.is_vector() => {
                 refuse!("`nullable` is only for vectors, but `{name}` is not one")
             }

@@ -9,8 +9,8 @@ use super::pattern::PatternRequest;
 use super::text::{TextField, TokenRequest};
 use crate::operator::Expects;
 use crate::{
-    Condition, Document, Error, Field, Filter, Id, Operator, Scalar, ScalarType, Schema, Value,
-    ValueTest, ValueType, Vectors,
+    Condition, Document, Error, Field, Filter, Id, Operator, Scalar, ScalarType, Schema, Select,
+    Value, ValueTest, ValueType, Vectors,
 };
 
 /// A filter or a condition, not yet bound. Its depth and size are within the limits.
@@ -37,6 +37,17 @@ pub enum Operand {
     Literal(Literal),
     /// `{"$ref_new": attribute}`
     New(String),
+    /// `{"$select": attribute, "filters": filter}`
+    Select(Box<SelectRequest>),
+}
+
+/// A [`Select`] that names its attributes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SelectRequest {
+    /// The id or an attribute.
+    pub name: String,
+    /// Of which rows.
+    pub filter: Expression,
 }
 
 impl Expression {
@@ -79,6 +90,9 @@ impl Expression {
             Self::Compare(name, operator, Operand::Literal(literal)) => {
                 Comparison::new(binder.schema, name, *operator)?.with_literal(literal)?
             }
+            Self::Compare(name, operator, Operand::Select(select)) => {
+                Comparison::new(binder.schema, name, *operator)?.with_select(binder, select)?
+            }
             Self::Tokens(name, request) => {
                 TextField::find(binder, name, "filter")?.bind_filter(request)?
             }
@@ -101,9 +115,9 @@ impl Expression {
             Self::Not(part) => {
                 Condition::Not(Box::new(binder.negated(|| part.bind_condition(binder))?))
             }
-            Self::Compare(_, _, Operand::Literal(_)) | Self::Tokens(..) | Self::Pattern(..) => {
-                Condition::Stored(self.bind(binder)?)
-            }
+            Self::Compare(_, _, Operand::Literal(_) | Operand::Select(_))
+            | Self::Tokens(..)
+            | Self::Pattern(..) => Condition::Stored(self.bind(binder)?),
             Self::Compare(name, operator, Operand::New(source)) => {
                 Comparison::new(schema, name, *operator)?.with_reference(schema, source)?
             }
@@ -199,6 +213,33 @@ impl<'a> Comparison<'a> {
             return Err(self.mismatch(format!("`{name}`, which is {source_type}")));
         }
         Ok(Condition::Incoming { field: self.field, operator: self.operator, source })
+    }
+
+    fn with_select(&self, binder: &Binder, request: &SelectRequest) -> Result<Filter, Error> {
+        use ScalarType::{Float, Int, Uint};
+        binder.count_select()?;
+        let (schema, name) = (binder.schema, &request.name);
+        if !matches!(self.expects(), Expects::List | Expects::ListOrScalar) {
+            let problem =
+                "`$select` gives a list, for `In`, `NotIn`, `ContainsAny` or `NotContainsAny`";
+            return Err(in_key(self.name, problem));
+        }
+        let (field, selected) = find_field(schema, name).map_err(|it| in_key(name, it))?;
+        let fits = match (self.field_type.element, selected.element) {
+            (Int | Uint | Float, Int | Uint | Float) => true,
+            (ours, theirs) => ours == theirs || self.is_untyped || schema.is_untyped(field),
+        };
+        if !fits || !selected.element.is_comparable() {
+            return Err(self.mismatch(format!("`{name}`, which is {selected}")));
+        }
+        let bind = || {
+            let select = Select { field, filter: request.filter.bind(binder)? };
+            Ok(Filter::Selected(self.field, self.field_type.element, Arc::new(select)))
+        };
+        match self.operator.is_negated() {
+            true => binder.negated(bind).map(|it| Filter::Not(Box::new(it))),
+            false => bind(),
+        }
     }
 
     fn expects(&self) -> Expects {

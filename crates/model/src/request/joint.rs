@@ -72,7 +72,7 @@ impl JointSchema {
         let Some((id, _)) = self.schema.attribute(&theirs.name) else {
             return match self.schema.vector_named(&theirs.name) {
                 Some(_) => self.note(namespace, &theirs.name, Respect::Type),
-                None => self.schema.attributes.push(theirs.clone()),
+                None => self.schema.attributes.push(theirs.for_another_schema()),
             };
         };
         let ours = &mut self.schema.attributes[usize::from(id.0)];
@@ -83,7 +83,9 @@ impl JointSchema {
         let differences = [
             (
                 Respect::Type,
-                ours.array != theirs.array || ours.element != theirs.element && !theirs.untyped,
+                ours.array != theirs.array
+                    || ours.as_path() != theirs.as_path()
+                    || ours.element != theirs.element && !theirs.untyped,
             ),
             (Respect::FullTextSearch, searching(ours) != searching(theirs)),
             (Respect::Filterable, ours.filterable != theirs.filterable),
@@ -214,7 +216,9 @@ impl Schema {
         let lacks = |name| self.attribute(name).is_none() && self.vector_named(name).is_none();
         let mut extended = self.clone();
         let attributes = joint.live_attributes().map(|(_, it)| it);
-        extended.attributes.extend(attributes.filter(|it| lacks(&it.name)).cloned());
+        extended
+            .attributes
+            .extend(attributes.filter(|it| lacks(&it.name)).map(Attribute::for_another_schema));
         let vectors = joint.live_vectors().map(|(_, it)| it).filter(|it| lacks(&it.name));
         vectors.for_each(|vector| extended.add_nullable_vector(vector.clone()));
         extended

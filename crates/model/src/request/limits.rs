@@ -1,8 +1,8 @@
 //! The bounds on a request. The first group is turbopuffer's; the second keeps the memory and time
 //! that a request takes in proportion to what an honest one would.
 
-/// The length of a string id.
-pub const MAX_ID_BYTES: usize = 64;
+/// The length of a string id, which is also the most that a build from before `format-8` takes.
+pub const MAX_SHORT_ID_BYTES: usize = 64;
 /// The length of an attribute's name.
 pub const MAX_ATTRIBUTE_NAME_BYTES: usize = 128;
 /// Attributes in a namespace, beside the id and the vectors.
@@ -44,7 +44,19 @@ pub const MAX_PAGE_SIZE: usize = 1000;
 /// The same with `limit`. A bucket takes over a second to list, so only longer pages can be faster.
 pub const MAX_LISTED_NAMES: usize = 20_000;
 
-/// `And`, `Or` and `Not` inside one another.
+/// The length of a string id, which has room for a file's path.
+pub const MAX_ID_BYTES: usize = 512;
+/// The text of a `json` value. To find its paths takes a tree of many times that size.
+pub const MAX_JSON_BYTES: usize = 1 << 20;
+/// Its objects and arrays inside one another. Many clients' parsers stop at 64.
+pub const MAX_JSON_DEPTH: usize = 32;
+/// The declared paths of one `json` attribute.
+pub const MAX_PATHS: usize = 64;
+/// The `$select`s in a request, each of which may cost as much as an aggregate.
+pub const MAX_SELECTS: usize = 32;
+/// The values that they select together: about as many as a request could list by itself.
+pub const MAX_SELECTED_VALUES: usize = 1_000_000;
+/// `And`, `Or`, `Not` and `$select` inside one another.
 pub const MAX_FILTER_DEPTH: usize = 32;
 /// Comparisons and connectives in a filter, each of which may cost a pass over the namespace.
 pub const MAX_FILTER_CLAUSES: usize = 16_384;

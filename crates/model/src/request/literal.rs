@@ -25,7 +25,7 @@ pub const DATETIME_RANGE_MS: std::ops::Range<i64> = -62_167_219_200_000..253_402
 /// An offset from UTC is less than this, though the library reads some that are not.
 const DAY_MS: i32 = 86_400_000;
 
-/// A JSON value. Only an edit is an object.
+/// A JSON value.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Literal {
     /// `null`
@@ -46,6 +46,8 @@ pub enum Literal {
     Numbers(Box<str>),
     /// Any other array, whose elements are not arrays.
     List(Box<[Literal]>),
+    /// The [checked text](Self::json) of an object, or of an array that holds objects or arrays.
+    Json(Arc<str>),
     /// A value that was known to be a vector when it was read.
     Vector(Vector),
     /// In a patch, the arrays of `$add` and of `$remove`.
@@ -89,6 +91,8 @@ impl Literal {
         let (element, array) = match self {
             Self::Null | Self::Vector(_) => return None,
             Self::Edit(arrays) => return arrays.iter().find_map(Self::inferred_type),
+            // Arrays of arrays may be meant as a multi-vector.
+            Self::Json(text) => (text.contains('{').then_some(ScalarType::Json)?, false),
             Self::Bool(_) => (ScalarType::Bool, false),
             Self::Unsigned(_) | Self::Negative(_) | Self::Huge(_) => (ScalarType::Int, false),
             Self::Float(_) => (ScalarType::Float, false),
@@ -133,6 +137,8 @@ impl Literal {
             (ScalarType::Uuid, Self::String(text)) => Scalar::Uuid(parse_uuid(text)?),
             (ScalarType::Datetime, Self::String(text)) => Scalar::Datetime(parse_datetime(text)?),
             (ScalarType::Bytes, Self::String(text)) => Scalar::Bytes(parse_bytes(text)?),
+            (ScalarType::Json, Self::Null) => return None,
+            (ScalarType::Json, _) => Scalar::Json(self.to_json()?),
             _ => return None,
         })
     }
@@ -164,6 +170,9 @@ impl Literal {
             ScalarType::Float if has_rounded => {
                 ": a float would round this integer, so write it with `.0`, or use another type"
             }
+            ScalarType::Json => {
+                ": that is an edit, or too long, or has a number beyond a float's range"
+            }
             _ => "",
         }
     }
@@ -174,7 +183,7 @@ impl Literal {
             Self::Null | Self::Bool(_) => 1,
             Self::Unsigned(_) | Self::Negative(_) | Self::Float(_) => 8,
             Self::Huge(digits) => digits.len() as u64,
-            Self::String(text) => 4 + text.len() as u64,
+            Self::String(text) | Self::Json(text) => 4 + text.len() as u64,
             Self::Numbers(text) => 4 * super::vector::count_numbers(text) as u64,
             Self::List(elements) => elements.iter().map(Self::logical_bytes).sum(),
             Self::Edit(arrays) => arrays.iter().map(Self::logical_bytes).sum(),
@@ -195,6 +204,7 @@ impl fmt::Display for Literal {
             Self::Huge(digits) => formatter.write_str(excerpt(digits)),
             Self::Float(number) => write!(formatter, "{number:?}"),
             Self::String(text) => write!(formatter, "'{}'", excerpt(text)),
+            Self::Json(text) => formatter.write_str(excerpt(text)),
             Self::Numbers(text) => write!(formatter, "[{}]", excerpt(text)),
             Self::List(elements) => {
                 let quoted: Vec<_> =

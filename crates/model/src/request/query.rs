@@ -37,6 +37,8 @@ pub struct Subquery {
     pub is_fused: bool,
     /// Whether it only [guards another](QueryRequest::with_probes), and is no part of the reply.
     pub is_probe: bool,
+    /// Whether an attribute that the schema lacks is null in every row, and not an error.
+    pub unknown_is_null: bool,
 }
 
 /// An [`Output`] that names its attributes.
@@ -184,6 +186,9 @@ impl Subquery {
 
     fn bind_with(&self, binder: &Binder) -> Result<Query, Error> {
         let schema = binder.schema;
+        if self.unknown_is_null {
+            return self.without_unknown(schema).bind_with(binder);
+        }
         if self.metric.is_some() && schema.vectors.is_empty() && !schema.unsettled {
             refuse!("`distance_metric`: the namespace has no vectors");
         }
@@ -218,7 +223,8 @@ impl Subquery {
                 bind_aggregates(aggregates, groups.as_ref(), schema)?
             }
         };
-        let filter = self.filter.as_ref().map(|filter| filter.bind(binder)).transpose()?;
+        let bind = |filter: &Expression| binder.with_subqueries(|| filter.bind(binder));
+        let filter = self.filter.as_ref().map(bind).transpose()?;
         Ok(Query { filter, output })
     }
 }
@@ -328,7 +334,9 @@ impl Attributes {
         if matches!(self, Self::Only(_)) {
             return Ok(named);
         }
-        let all = schema.live_attributes().map(|(id, _)| id);
+        // A path would only repeat a part of its `json`.
+        let all =
+            schema.live_attributes().filter(|(_, it)| it.as_path().is_none()).map(|(id, _)| id);
         Ok(Projection {
             vectors: schema.vector_ids().filter(|id| !named.vectors.contains(id)).collect(),
             attributes: all.filter(|id| named.attributes.binary_search(id).is_err()).collect(),

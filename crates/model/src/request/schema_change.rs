@@ -4,12 +4,13 @@
 
 use std::sync::Arc;
 
+use super::deriving::{check_is_no_path, was_widened_from, widen_if};
 use super::limits::{
     MAX_ATTRIBUTES, MAX_ATTRIBUTES_EVER, MAX_VECTORS, MAX_VECTORS_EVER, MAX_VECTORS_OF_ONE_NAME,
 };
 use super::settling::STAND_IN_METRIC;
 use super::table::Column;
-use super::{Declaration, DeclaredType, Literal, Operations, VECTOR};
+use super::{Declaration, DeclaredType, Literal, Operations, VECTOR, unsupported};
 use crate::text::TextOptions;
 use crate::{Attribute, Error, Precision, ScalarType, Schema, ValueType, VectorAttribute, refuse};
 
@@ -54,7 +55,9 @@ impl Operations {
         for column in self.tables().flat_map(|table| &table.columns) {
             let name = &*column.name;
             if schema.vector_named(name).is_some() || schema.attribute(name).is_some() {
+                check_is_no_path(&schema, name)?;
                 settle_type(&mut schema, name, || self.infer(name));
+                self.widen_for_values(&mut schema, name)?;
                 continue;
             }
             if name == VECTOR && column.values().next().is_some() {
@@ -65,6 +68,9 @@ impl Operations {
             }
             if let Some(value_type) = self.infer(name) {
                 add_attribute(&mut schema, name, value_type)?;
+            } else if column.values().any(|value| matches!(value, Literal::Json(_))) {
+                let what = format!("an array of arrays, or multi-vector, in `{name}`");
+                refuse!("{}, unless that is declared as json", unsupported(&what));
             } else if column.values().any(|value| value.array_length() != Some(0)) {
                 refuse!("attribute `{name}` must be a scalar or an array without nulls");
             } else if column.values().next().is_some() {
@@ -76,6 +82,7 @@ impl Operations {
 
     fn declare(&self, schema: &mut Arc<Schema>, declaration: &Declaration) -> Result<(), Error> {
         let name = declaration.name.as_str();
+        check_is_no_path(schema, name)?;
         if declaration.drop {
             return drop_attribute(schema, name);
         }
@@ -109,7 +116,13 @@ impl Operations {
             Some(DeclaredType::Value(declared)) => Some(declared),
             _ => declaration.searches_text().then_some(STRINGS),
         });
+        widen_if(schema, name, |wide| {
+            declaration.declared_type == Some(DeclaredType::Value(wide))
+        })?;
         let index = match (schema.attribute(name), declaration.declared_type) {
+            (Some((id, it)), Some(declared)) if was_widened_from(schema, it, declared) => {
+                usize::from(id.0)
+            }
             (Some((id, attribute)), _) => {
                 check_same_type(declaration, attribute.into())?;
                 usize::from(id.0)
@@ -124,7 +137,7 @@ impl Operations {
         if attribute != schema.attributes[index] {
             Arc::make_mut(schema).attributes[index] = attribute;
         }
-        Ok(())
+        declaration.declare_paths(schema)
     }
 
     /// Adds a vector to a schema whose documents, if it has any, lack it.
@@ -212,11 +225,12 @@ fn with_options(
         refuse!("`glob`, `regex` and `fuzzy` need text, but `{}` is not a string", attribute.name);
     }
     let is_searched = has_patterns || full_text_search.is_some();
-    let is_bytes = attribute.element == ScalarType::Bytes;
-    let by_default = if is_new { !is_searched && !is_bytes } else { attribute.filterable };
+    let is_opaque = !attribute.element.is_comparable();
+    let by_default = if is_new { !is_searched && !is_opaque } else { attribute.filterable };
     let filterable = declaration.filterable.unwrap_or(by_default);
-    if filterable && is_bytes {
-        refuse!("`{}` has the type bytes, which cannot be `filterable`", attribute.name);
+    if filterable && is_opaque {
+        let Attribute { name, element, .. } = attribute;
+        refuse!("`{name}` has the type {element}, which cannot be `filterable`");
     }
     Ok(Attribute { filterable, full_text_search, glob, regex, fuzzy, ..attribute.clone() })
 }
@@ -237,7 +251,7 @@ fn text_options(attribute: &Attribute, setting: &str) -> Result<TextOptions, Err
 
 fn check_same_type(declaration: &Declaration, current: DeclaredType) -> Result<(), Error> {
     match declaration.declared_type {
-        Some(DeclaredType::UntypedArray) if matches!(current, DeclaredType::Value(it) if it.array) => {
+        Some(DeclaredType::UntypedArray) if matches!(current, DeclaredType::Value(it) if it.array || it.element == ScalarType::Json) => {
             Ok(())
         }
         Some(declared) if declared != current => {
@@ -247,7 +261,7 @@ fn check_same_type(declaration: &Declaration, current: DeclaredType) -> Result<(
     }
 }
 
-fn add_attribute(
+pub(super) fn add_attribute(
     schema: &mut Arc<Schema>,
     name: &str,
     value_type: ValueType,
@@ -261,7 +275,10 @@ fn add_attribute(
     if index >= MAX_ATTRIBUTES && schema.live_attributes().count() >= MAX_ATTRIBUTES {
         refuse!("cannot add `{name}`: a namespace may have at most {MAX_ATTRIBUTES} attributes");
     }
-    Arc::make_mut(schema).attributes.push(Attribute::new(name, value_type));
+    let filterable = value_type.element.is_comparable();
+    Arc::make_mut(schema)
+        .attributes
+        .push(Attribute { filterable, ..Attribute::new(name, value_type) });
     Ok(index)
 }
 

@@ -13,7 +13,7 @@ use super::limits::{
     MAX_WRITE_VALUES,
 };
 use super::vector::{vector_from_base64, vector_from_numbers};
-use super::{Literal, check_attribute_name};
+use super::{Literal, check_attribute_name, unsupported};
 use crate::text::grows_by_more_than;
 use crate::{AttributeId, Document, Error, Id, Scalar, ScalarType, Value, Vector, refuse};
 
@@ -206,6 +206,9 @@ pub(super) fn vector_from_literal(name: &str, literal: &Literal) -> Result<Vecto
         Literal::Vector(vector) => Ok(vector.clone()),
         Literal::Numbers(text) => vector_from_numbers(name, text),
         Literal::String(text) => vector_from_base64(name, text),
+        Literal::Json(text) if text.starts_with("[[") => {
+            Err(unsupported(&format!("a multi-vector in `{name}`")))
+        }
         _ => refuse!("vector `{name}` must be an array of numbers or base64, but got {literal}"),
     }
 }

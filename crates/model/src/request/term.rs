@@ -15,6 +15,8 @@ pub enum TermRequest {
     Attribute(String),
     /// It takes the type of the operand beside it.
     Number(Literal),
+    /// In the place of one that reads an attribute which the schema lacks.
+    Null,
     /// A function of one term.
     Unary(Unary, Box<TermRequest>),
     /// A function of two.
@@ -26,6 +28,7 @@ impl TermRequest {
     pub(super) fn bind(&self, schema: &Schema, verb: &str) -> Result<Term, Error> {
         match self {
             Self::Attribute(name) => comparable_field(schema, name, false, verb).map(Term::Field),
+            Self::Null => Ok(Term::Null),
             Self::Number(number) => {
                 refuse!("cannot {verb} {number}: a number must stand beside an attribute")
             }

@@ -1,10 +1,11 @@
 //! Writes. Binding one either refuses all of it or gives a [`Batch`] that no rule can refuse later,
-//! other than the row limit of a by-filter operation.
+//! other than its guards and the row limit of a by-filter operation.
 
 use std::sync::Arc;
 
 use super::binder::{Binder, Purpose};
-use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS};
+use super::deriving::{add_paths_to, guards_of_widening};
+use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS, MAX_SHORT_ID_BYTES};
 use super::table::{check_distinct, check_value_count};
 use super::{
     Declaration, DeclaredType, Expression, Literal, Supplied, Table, VECTOR, embedding,
@@ -12,8 +13,8 @@ use super::{
 };
 use crate::{
     Affected, ArrayEdit, Attribute, AttributeId, Batch, Condition, Document, Encryption, Error,
-    Filter, Id, Metric, Name, Patch, ScalarType, Schema, Selection, Value, Vector, VectorAttribute,
-    Vectors, WriteOutcome, refuse,
+    Filter, Guard, Id, Metric, Name, Patch, ScalarType, Schema, Selection, Value, Vector,
+    VectorAttribute, Vectors, WriteOutcome, refuse, too_close_to_tell,
 };
 
 /// The parts of a write, as the client gave them.
@@ -30,6 +31,8 @@ pub struct Operations {
     /// Whether a missing namespace is created (`true`) or an error (`false`). Left out, it is
     /// created by upserts, or by a schema or a key that would otherwise be lost.
     pub create_namespace: Option<bool>,
+    /// The `none_match` of `write_condition`
+    pub none_match: Option<Expression>,
     /// `delete_by_filter`
     pub delete_by_filter: Option<ByFilter>,
     /// `patch_by_filter`. The table has the patch as its row 0, and no ids.
@@ -91,10 +94,24 @@ impl WriteRequest {
     pub fn reads_rows(&self) -> bool {
         let operations = &self.0;
         operations.patches.is_some()
+            || operations.none_match.is_some()
             || operations.patch_by_filter.is_some()
             || operations.delete_by_filter.is_some()
             || operations.upsert_condition.is_some()
             || operations.delete_condition.is_some()
+    }
+
+    /// What it uses that could leave something which a build from before `format-8` cannot deal with.
+    /// `schema` is the one after it.
+    pub fn use_of_format_8(&self, schema: &Schema) -> Option<String> {
+        let is_long = |id: &Id| id.0.as_text().is_some_and(|it| it.len() > MAX_SHORT_ID_BYTES);
+        if self.0.none_match.is_some() {
+            Some("a `write_condition`".into())
+        } else if self.ids().any(is_long) {
+            Some(format!("an id of more than {MAX_SHORT_ID_BYTES} bytes"))
+        } else {
+            schema.needs_format_8().then(|| "a `json` attribute, or a fraction in an `int`,".into())
+        }
     }
 
     /// See [`Operations::returns_schema`].
@@ -163,6 +180,7 @@ impl WriteRequest {
         }
         let mut batch = operations.bind_rows(operations.infer_all(schema)?)?;
         operations.bind_filters(&mut batch)?;
+        batch.guards.extend(guards_of_widening(&batch.schema, before.attributes.len()));
         // Last, so that no model is called for a write that is refused anyway.
         self.1.fill(&mut batch, operations.row_tables())?;
         Ok(Some(batch))
@@ -254,6 +272,7 @@ impl Operations {
         }
         Ok(Batch {
             schema,
+            guards: Vec::new(),
             delete_by_filter: None,
             patch_by_filter: None,
             upserts,
@@ -269,6 +288,13 @@ impl Operations {
     fn bind_filters(&self, batch: &mut Batch) -> Result<(), Error> {
         let schema = &*batch.schema;
         let binder = &Binder::new(schema, Purpose::Write);
+        if let Some(filter) = &self.none_match {
+            let (surely, possibly) = bind_for_all_rows(filter, binder)?;
+            batch.guards.push(Guard { filter: surely, refusal: Error::ConditionFailed });
+            batch
+                .guards
+                .extend(possibly.map(|filter| Guard { filter, refusal: too_close_to_tell() }));
+        }
         if let Some(by_filter) = &self.delete_by_filter {
             batch.delete_by_filter = Some(by_filter.bind(binder, MAX_DELETE_BY_FILTER_ROWS)?);
         }
@@ -294,11 +320,19 @@ impl Operations {
 
 impl ByFilter {
     fn bind(&self, binder: &Binder, row_limit: usize) -> Result<Selection, Error> {
-        let (filter, possibly) = binder.surely_and_possibly(|| self.filter.bind(binder))?;
+        let (filter, possibly) = bind_for_all_rows(&self.filter, binder)?;
         let undecidable =
             possibly.map(|it| Filter::And(vec![it, Filter::Not(Box::new(filter.clone()))]));
         Ok(Selection { filter, undecidable, row_limit, allow_partial: self.allow_partial })
     }
+}
+
+/// The rows that surely match, and if that may be too close to tell, those that possibly do.
+fn bind_for_all_rows(
+    filter: &Expression,
+    binder: &Binder,
+) -> Result<(Filter, Option<Filter>), Error> {
+    binder.with_subqueries(|| binder.surely_and_possibly(|| filter.bind(binder)))
 }
 
 fn has_rows(list: &Option<Table>) -> bool {
@@ -322,6 +356,8 @@ fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> 
             refuse!("every upserted row must have the vector `{}`", attribute.name);
         }
     }
+    let derivations = schema.derivations(0);
+    documents.iter_mut().for_each(|document| derivations.complete(document));
     Ok(documents)
 }
 
@@ -349,6 +385,7 @@ fn bind_patches(table: &Table, rows: usize, schema: &Schema) -> Result<Vec<Patch
     for (id, attribute) in schema.live_vectors() {
         for_each_vector(table, attribute, |row, vector| patches[row].vectors.push((id, vector)))?;
     }
+    add_paths_to(&mut patches, schema);
     Ok(patches)
 }
 

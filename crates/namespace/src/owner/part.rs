@@ -4,17 +4,18 @@
 //! which was proved fresh when the [`Part`] was made. So later ones need no proof, and can be done even
 //! if the namespace has a new owner by then.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use freshet_model::request::QueryRequest;
-use freshet_model::{Error, Schema};
-use freshet_search::check_text_is_indexed;
+use freshet_model::{Error, Query, Schema, Selected};
+use freshet_search::{Snapshot, check_text_is_indexed};
 use parking_lot::Mutex;
 
 use crate::call::Call;
 use crate::failure::Failure;
 use crate::owner::tenure::Tenure;
 use crate::parts::divided::Divided;
+use crate::parts::subqueries::{fill, next_stage};
 use crate::parts::work::{Kept, Site};
 use crate::replica::{Freshness, Replica, bind};
 use crate::state::Live;
@@ -28,6 +29,8 @@ pub struct Part {
     kept: Mutex<Kept>,
     /// Set if the namespace is spread, and so has parts of its own.
     divided: Option<Box<Divided>>,
+    /// The values of the request's subqueries in this namespace alone, and what then replaces `divided`.
+    filled: OnceLock<(Arc<Selected>, Option<Box<Divided>>)>,
 }
 
 impl Part {
@@ -41,7 +44,14 @@ impl Part {
     pub(crate) fn without_owner(replica: Arc<Replica>, live: Live, call: &Call) -> Self {
         replica.cache().note_query();
         let divided = Divided::of(&replica, call);
-        Self { replica, tenure: Weak::new(), live, kept: Mutex::default(), divided }
+        Self {
+            replica,
+            tenure: Weak::new(),
+            live,
+            kept: Mutex::default(),
+            divided,
+            filled: OnceLock::new(),
+        }
     }
 
     /// Its snapshot.
@@ -69,7 +79,9 @@ impl Part {
         }
         let extend = |joint| own.with_schema(Arc::new(own.schema().extended_to(joint)));
         let snapshot = joint.map_or_else(|| own.clone(), extend);
-        let queries = match bind(context, request, &snapshot).await {
+        // Only the joint schema can tell that no namespace has an attribute.
+        let strict = joint.is_none().then(|| request.made_strict()).flatten();
+        let queries = match bind(context, strict.as_ref().unwrap_or(request), &snapshot).await {
             Err(Error::Invalid(_) | Error::NeedsModels(_)) if joint.is_none() => {
                 return Ok((Found::NeedsSchema, 1.0));
             }
@@ -78,10 +90,9 @@ impl Part {
         queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
 
         let _hold = context.holds.for_query(own);
-        let site = Site::of(&self.replica);
-        let found = match &self.divided {
-            None => site.perform(snapshot, &self.kept, queries, task).await,
-            Some(divided) => Box::pin(divided.perform(site, &snapshot, &queries, task)).await,
+        let found = match queries.iter().any(Query::has_subqueries) {
+            false => self.perform(&self.divided, snapshot, queries, task).await,
+            true => Box::pin(self.fill_and_perform(snapshot, &queries, task)).await,
         };
         if matches!(found, Err(Error::Damaged(_))) {
             let tenure = self.tenure.upgrade().ok_or(Error::SnapshotLost)?;
@@ -90,9 +101,46 @@ impl Part {
         found
     }
 
+    async fn perform(
+        &self,
+        divided: &Option<Box<Divided>>,
+        snapshot: Snapshot,
+        queries: Vec<Query>,
+        task: &Task,
+    ) -> Result<(Found, f64), Error> {
+        let site = Site::of(&self.replica);
+        match divided {
+            None => site.perform(snapshot, &self.kept, queries, task).await,
+            Some(divided) => Box::pin(divided.perform(site, &snapshot, &queries, task)).await,
+        }
+    }
+
+    async fn fill_and_perform(
+        &self,
+        snapshot: Snapshot,
+        bound: &[Query],
+        task: &Task,
+    ) -> Result<(Found, f64), Error> {
+        let site = Site::of(&self.replica);
+        if let Some((selected, divided)) = self.filled.get() {
+            let queries =
+                next_stage(&site.context.host, selected, bound, &snapshot).await.into_queries();
+            return self.perform(divided, snapshot, queries, task).await;
+        }
+        let filled = fill(site, self.divided.as_deref(), &snapshot, bound).await?;
+        let divided = self.divided.as_ref().map(|it| it.after(filled.selected.clone()));
+        let (_, divided) = self.filled.get_or_init(|| (filled.selected, divided));
+        let (found, ratio) = self.perform(divided, snapshot, filled.queries, task).await?;
+        Ok((found, ratio.min(filled.cache_hit_ratio)))
+    }
+
     /// Roughly the memory that it keeps between tasks, beside its snapshot.
     pub fn resident_bytes(&self) -> u64 {
-        let divided_bytes = self.divided.as_ref().map_or(0, |it| it.resident_bytes());
+        let (selected_bytes, divided) = self
+            .filled
+            .get()
+            .map_or((0, &self.divided), |(it, divided)| (it.resident_bytes(), divided));
+        let divided_bytes = selected_bytes + divided.as_ref().map_or(0, |it| it.resident_bytes());
         size_of::<Self>() as u64 + self.kept.lock().resident_bytes() + divided_bytes
     }
 

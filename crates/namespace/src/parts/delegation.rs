@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Rpc, Wire};
 use freshet_host::{Account, Lane, Share};
-use freshet_model::{Error, Query};
+use freshet_model::{Error, Query, Selected};
 use freshet_search::Snapshot;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -35,12 +35,18 @@ pub(super) struct Delegation {
     spread: Arc<Spread>,
     text: QueryText,
     /// Those that have kept one of its tasks waiting, for which later ones do not wait again.
-    slow: Mutex<Vec<Incarnation>>,
+    slow: Arc<Mutex<Vec<Incarnation>>>,
 }
 
 impl Delegation {
     pub(super) fn new(spread: Arc<Spread>, text: QueryText) -> Self {
-        Self { spread, text, slow: Mutex::default() }
+        Self { spread, text, slow: Arc::default() }
+    }
+
+    /// For the stage that follows these values.
+    pub(super) fn after(&self, selected: Arc<Selected>) -> Self {
+        let text = QueryText { selected: Some(selected), ..self.text.clone() };
+        Self { spread: self.spread.clone(), text, slow: self.slow.clone() }
     }
 
     pub(super) fn text_bytes(&self) -> u64 {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use freshet_cache::State;
 use freshet_cluster::Incarnation;
 use freshet_host::{Host, Lane};
-use freshet_model::{Error, Id, Query, Schema};
+use freshet_model::{Error, Id, Query, Schema, Selected};
 use freshet_search::{Partial, Proximity, Seat, Snapshot, Statistics};
 use freshet_storage::errors::unavailable;
 use futures::future::try_join_all;
@@ -48,6 +48,12 @@ impl Divided {
         let me = replica.context().cluster.view().me;
         let delegation = Delegation::new(spread, call.text.clone());
         Some(Box::new(Self { delegation, layout, me, origins: Mutex::default() }))
+    }
+
+    /// The same use, for the [stage](super::subqueries) that follows these values.
+    pub(crate) fn after(&self, selected: Arc<Selected>) -> Box<Self> {
+        let (delegation, layout) = (self.delegation.after(selected), self.layout.clone());
+        Box::new(Self { delegation, layout, me: self.me, origins: Mutex::default() })
     }
 
     /// Roughly the memory that it keeps between tasks.

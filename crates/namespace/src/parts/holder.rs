@@ -12,11 +12,12 @@ use freshet_cache::{State, Whereabouts};
 use freshet_cluster::{Ack, Wire};
 use freshet_host::Instant;
 use freshet_model::request::QueryRequest;
-use freshet_model::{Error, Name};
+use freshet_model::{Error, Name, Query, Selected};
 use freshet_search::{Purpose, Snapshot};
 use freshet_storage::errors::unavailable;
 use parking_lot::Mutex;
 
+use super::subqueries::next_stage;
 use super::work::Site;
 use crate::context::Context;
 use crate::loader::{Loader, segment_ref};
@@ -149,16 +150,17 @@ pub struct HeldPart {
     name: Name,
     snapshot: Snapshot,
     task: Task,
+    selected: Option<Arc<Selected>>,
 }
 
 impl HeldPart {
     /// Fails with the reply to send.
     pub async fn open(context: &Context, call: PartCall) -> Result<Self, PartReply> {
-        let PartCall { name, part: Described { version, delta }, task, .. } = call;
+        let PartCall { name, part: Described { version, delta }, task, text, .. } = call;
         let spread = context.spreads.get(&name).ok_or(PartReply::Failed)?;
         let known = |number| spread.received.lock().get(number).ok_or(PartReply::UnknownVersion);
         if let Ok(snapshot) = known(version) {
-            return Ok(Self { name, snapshot, task });
+            return Ok(Self { name, snapshot, task, selected: text.selected });
         }
         let (base, delta) = delta.ok_or(PartReply::UnknownVersion)?;
         let base = base.map(known).transpose()?;
@@ -175,7 +177,7 @@ impl HeldPart {
         }
         let snapshot = delta.apply(base.as_ref(), &opened).map_err(unavailable)?;
         spread.received.lock().insert(version, snapshot.clone());
-        Ok(Self { name, snapshot, task })
+        Ok(Self { name, snapshot, task, selected: text.selected })
     }
 
     /// Does the task for `request`, which is parsed from the call's text.
@@ -184,9 +186,13 @@ impl HeldPart {
         context: &Context,
         request: &QueryRequest,
     ) -> Result<(Found, f64), Error> {
-        let Self { name, snapshot, task } = self;
+        let Self { name, snapshot, task, selected } = self;
         // The replica has bound it, so a failure is only a difference between two builds.
-        let queries = bind(context, request, snapshot).await.map_err(unavailable)?;
+        let mut queries = bind(context, request, snapshot).await.map_err(unavailable)?;
+        if queries.iter().any(Query::has_subqueries) {
+            let selected = selected.clone().unwrap_or_default();
+            queries = next_stage(&context.host, &selected, &queries, snapshot).await.into_queries();
+        }
         let cache = context.cache.namespace(name);
         if task.is_search() {
             cache.note_query();

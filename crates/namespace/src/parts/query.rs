@@ -8,6 +8,7 @@ use freshet_model::{Answer, Error, Query, QueryOutcome, Row, Schema, Stamps};
 use freshet_search::{Hit, Merged, Partial, Seat, Snapshot, check_text_is_indexed};
 
 use super::divided::{Divided, sized, unusable};
+use super::subqueries::{Filled, fill};
 use super::work::Site;
 use crate::call::Call;
 use crate::failure::Failure;
@@ -44,7 +45,7 @@ async fn answer_divided(
     let _hold = replica.context().holds.for_query(&snapshot);
     replica.cache().note_query();
     queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
-    let answers = take_steps(divided, Site::of(replica), &snapshot, &queries).await;
+    let answers = fill_and_take_steps(divided, Site::of(replica), &snapshot, &queries).await;
     if matches!(answers, Err(Error::Damaged(_))) {
         replica.check_not_collected(freshness, call.deadline, &snapshot).await?;
     }
@@ -63,6 +64,21 @@ async fn answer_divided(
         stamps: Stamps::One(updated_at),
         lacking: Vec::new(),
     })
+}
+
+async fn fill_and_take_steps(
+    divided: &Divided,
+    site: Site<'_>,
+    snapshot: &Snapshot,
+    queries: &[Query],
+) -> Result<(Vec<Answer>, f64), Error> {
+    if !queries.iter().any(Query::has_subqueries) {
+        return take_steps(divided, site, snapshot, queries).await;
+    }
+    let Filled { queries, selected, cache_hit_ratio } =
+        Box::pin(fill(site, Some(divided), snapshot, queries)).await?;
+    let (answers, ratio) = take_steps(&divided.after(selected), site, snapshot, &queries).await?;
+    Ok((answers, ratio.min(cache_hit_ratio)))
 }
 
 /// Counts the keywords if there are any, searches, and reads the winners.

@@ -92,7 +92,8 @@ pub(super) fn consider(
     let audit = async move {
         // A long filter or a pattern would hold up an async thread.
         let bound = running.replica.context.host.compute(Lane::Query, move || query.bind(&schema));
-        if let Ok(query) = bound.await {
+        // The values of its subqueries are gone.
+        if let Some(query) = bound.await.ok().filter(|it| !it.has_subqueries()) {
             running.run(subject, only_distances(query)).await;
         }
     };

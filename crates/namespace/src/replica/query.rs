@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_governor::{Stage, UNCHARGED_REQUEST_BYTES, within};
 use freshet_host::{Account, Instant, Lane};
 use freshet_model::request::QueryRequest;
-use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome, Stamps};
+use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome, Selected, Stamps};
 use freshet_search::{Search, Snapshot, check_text_is_indexed};
 
 use super::Replica;
@@ -20,6 +20,8 @@ use super::together::Together;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::loader::{Loader, MAX_SIDE_BY_SIDE};
+use crate::parts::subqueries::{Filled, fill};
+use crate::parts::work::Site;
 use crate::state::{Live, State};
 use freshet_storage::errors::not_found;
 
@@ -67,13 +69,18 @@ impl Replica {
         deadline: Instant,
         Live { snapshot, updated_at, .. }: Live,
         request: &QueryRequest,
-        queries: Vec<Query>,
+        mut queries: Vec<Query>,
         was_cold: bool,
     ) -> Result<QueryOutcome, Failure> {
         let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
         let _hold = self.context.holds.for_query(&snapshot);
         self.cache.note_query();
         queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
+        let mut best_ratio = if was_cold { 0.0 } else { 1.0 };
+        if queries.iter().any(Query::has_subqueries) {
+            let filled = Box::pin(self.fill(freshness, deadline, &snapshot, &queries)).await?;
+            (queries, best_ratio) = (filled.queries, filled.cache_hit_ratio.min(best_ratio));
+        }
         let searched = &snapshot;
         let search = |mut loader: Loader<'a>, index: usize, query: Query| async move {
             let (answer, served) =
@@ -90,7 +97,7 @@ impl Replica {
         } else {
             loader.run_each(queries, search).await?
         };
-        let cache_hit_ratio = if was_cold { 0.0 } else { loader.cache_hit_ratio() };
+        let cache_hit_ratio = loader.cache_hit_ratio().min(best_ratio);
         Ok(QueryOutcome {
             schema: snapshot.schema().clone(),
             answers,
@@ -99,6 +106,20 @@ impl Replica {
             stamps: Stamps::One(updated_at),
             lacking: Vec::new(),
         })
+    }
+
+    async fn fill(
+        &self,
+        freshness: &impl Freshness,
+        deadline: Instant,
+        snapshot: &Snapshot,
+        queries: &[Query],
+    ) -> Result<Filled, Error> {
+        let filled = fill(Site::of(self), None, snapshot, queries).await;
+        if matches!(filled, Err(Error::Damaged(_))) {
+            self.check_not_collected(freshness, deadline, snapshot).await?;
+        }
+        filled
     }
 
     /// Describes the namespace, schema included.
@@ -128,7 +149,8 @@ impl Replica {
             loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
             Ok(((), loader))
         };
-        loader.run_each(bind(&self.context, request, snapshot).await?, search).await.map(drop)
+        let first = Selected::default().next_stage(bind(&self.context, request, snapshot).await?);
+        loader.run_each(first.into_queries(), search).await.map(drop)
     }
 
     /// The documents with every acknowledged write, or an error if the namespace does not exist.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use freshet_format::{Damaged, ReadError, Reader};
 use freshet_governor::Scratch;
 use freshet_model::text::TokenTest;
-use freshet_model::{AttributeId, Field, ValueTest};
+use freshet_model::{AttributeId, Field, Schema, ValueTest};
 use smallvec::SmallVec;
 
 use super::indexed::IndexedRows;
@@ -38,6 +38,7 @@ type Short<T> = SmallVec<[T; 8]>;
 
 /// Compiles predicates from a segment's indexes alone.
 pub(super) struct Compiler<'a> {
+    schema: &'a Schema,
     segment: &'a Segment,
     blocks: Blocks<'a>,
     rows: u32,
@@ -51,9 +52,10 @@ pub(super) struct Compiler<'a> {
 }
 
 impl<'a> Compiler<'a> {
-    pub fn new(segment: &'a Segment, reader: &'a Reader) -> Self {
+    pub fn new(schema: &'a Schema, segment: &'a Segment, reader: &'a Reader) -> Self {
         let blocks = segment.through(reader);
         Self {
+            schema,
             segment,
             blocks,
             rows: segment.rows(),
@@ -76,10 +78,13 @@ impl<'a> Compiler<'a> {
                 Ok(plan.not())
             }
             Predicate::Value(field, test) => self.value(*field, test),
-            Predicate::Test(test) => match self.segment.access(test.field) {
+            Predicate::Test(test) => match self.segment.access(test.field, self.schema) {
                 Access::Column(column) => self.test(column, test),
                 Access::Null => Ok(Plan::constant(test.null)),
-                Access::Rows => Ok(Plan::constant(self.unanswered)),
+                Access::Rows => match self.segment.narrow_column(test.field, self.schema) {
+                    Some(column) => self.test(column, &test.for_integers()),
+                    None => Ok(Plan::constant(self.unanswered)),
+                },
             },
             Predicate::Tokens(attribute, test) => self.tokens(*attribute, test),
         }
@@ -89,7 +94,7 @@ impl<'a> Compiler<'a> {
         if let Some(matched) = self.patterns.matched(field, test) {
             return Ok(Plan::marked(matched.to_vec(), self.rows));
         }
-        if !self.unanswered || matches!(self.segment.access(field), Access::Null) {
+        if !self.unanswered || matches!(self.segment.access(field, self.schema), Access::Null) {
             return Ok(Plan::constant(false));
         }
         let (signatures, blocks) = (&self.segment.indexes().signatures, self.blocks);

@@ -50,7 +50,7 @@ impl Patterns {
             if let Predicate::Value(field, test) = leaf
                 && matches!(**test, ValueTest::Pattern(_) | ValueTest::Fuzzy(_))
                 && Term::Field(*field).scalar_type(schema) == ScalarType::String
-                && let Access::Column(column) = segment.access(*field)
+                && let Access::Column(column) = segment.access(*field, schema)
                 && let end = column.dictionary.end()
                 && u64::from(end.ordinal) < undecided * VALUES_PER_ROW
                 && u64::from(end.posting) < undecided * POSTINGS_PER_ROW
@@ -71,13 +71,14 @@ impl Patterns {
     /// Goes on as far as the blocks in memory allow.
     pub fn run(
         &mut self,
+        schema: &Schema,
         segment: &Segment,
         reader: &Reader,
         window: &mut Window,
     ) -> Result<(), ReadError> {
         let mut round = Round::default();
         for Walk { field, test, scan, matched } in &mut self.0 {
-            let Access::Column(column) = segment.access(*field) else {
+            let Access::Column(column) = segment.access(*field, schema) else {
                 unreachable!("it was chosen for its column")
             };
             let (mut last, mut verdict) = (Vec::new(), None);

@@ -59,12 +59,12 @@ impl SegmentFilter {
             (Self::Ready(..), _) => return Ok(()),
             _ if live.live_rows() == 0 => Plan::constant(false),
             (_, None) => Plan::constant(true),
-            (Self::Waiting { .. }, Some(prepared)) if needs_rows(prepared, segment) => {
+            (Self::Waiting { .. }, Some(prepared)) if needs_rows(prepared, schema, segment) => {
                 *self = Self::reading_rows(prepared, Patterns::NONE, schema, live, reader, window)?;
                 return self.prepare(filter, schema, live, reader, window);
             }
             (Self::Walking(patterns), Some(prepared)) => {
-                patterns.run(segment, reader, window)?;
+                patterns.run(schema, segment, reader, window)?;
                 *self = Self::reading_rows(prepared, patterns, schema, live, reader, window)?;
                 return self.prepare(filter, schema, live, reader, window);
             }
@@ -74,7 +74,7 @@ impl SegmentFilter {
                 return self.prepare(filter, schema, live, reader, window);
             }
             (Self::Waiting { share }, Some(prepared)) => {
-                let mut compiler = Compiler::new(segment, reader);
+                let mut compiler = Compiler::new(schema, segment, reader);
                 let plan = compiler.compile(&prepared.predicate)?;
                 if compiler.guessed {
                     *share = plan.share;
@@ -84,7 +84,7 @@ impl SegmentFilter {
                 plan
             }
             (Self::Scanning { scan, matched }, Some(prepared)) => {
-                scan.run(segment, reader, window, |row, stored| {
+                scan.run_under(schema, segment, reader, window, |row, stored| {
                     if prepared.filter.matches(&stored.decode(schema, &prepared.attributes)?) {
                         bitmap::set(matched, row);
                     }
@@ -137,8 +137,9 @@ impl SegmentFilter {
         window: &mut Window,
     ) -> Result<Self, ReadError> {
         let segment = &*live.segment;
-        let mut undecided = select_assuming(true, &prepared.predicate, answered, live, reader)?;
-        let matched = select_assuming(false, &prepared.predicate, answered, live, reader)?;
+        let mut undecided =
+            select_assuming(true, &prepared.predicate, answered, schema, live, reader)?;
+        let matched = select_assuming(false, &prepared.predicate, answered, schema, live, reader)?;
         bitmap::subtract(&mut undecided, &matched);
         // No such index has the unstemmed words that a prefix needs.
         let tests = prepared.predicate.token_tests().into_iter();
@@ -166,8 +167,8 @@ impl SegmentFilter {
     }
 
     /// Whether getting ready tests rows, because `segment` lacks an index that `filter` needs.
-    pub fn tests_rows(filter: &Prepared, segment: &Segment) -> bool {
-        needs_rows(filter, segment)
+    pub fn tests_rows(filter: &Prepared, schema: &Schema, segment: &Segment) -> bool {
+        needs_rows(filter, schema, segment)
     }
 
     /// One that is ready with the same rows, if this is ready.
@@ -177,9 +178,14 @@ impl SegmentFilter {
 
     /// The rows of `segment`, hidden or not, in which `field` is null. The field must
     /// have a column, or be null throughout.
-    pub fn nulls(field: Field, segment: &Segment, reader: &Reader) -> Result<Vec<u64>, ReadError> {
+    pub fn nulls(
+        field: Field,
+        schema: &Schema,
+        segment: &Segment,
+        reader: &Reader,
+    ) -> Result<Vec<u64>, ReadError> {
         let test = Test { field, array: false, null: true, intervals: Intervals::new() };
-        let mut compiler = Compiler::new(segment, reader);
+        let mut compiler = Compiler::new(schema, segment, reader);
         let plan = compiler.compile(&Predicate::Test(test))?;
         if compiler.guessed {
             return Err(ReadError::Missing);
@@ -204,8 +210,12 @@ impl SegmentFilter {
 }
 
 /// Whether `segment` lacks an index that `filter` needs.
-fn needs_rows(filter: &Prepared, segment: &Segment) -> bool {
-    let lacks_column = |id: &_| matches!(segment.access(Field::Attribute(*id)), Access::Rows);
+fn needs_rows(filter: &Prepared, schema: &Schema, segment: &Segment) -> bool {
+    let lacks_column = |id: &_| {
+        let field = Field::Attribute(*id);
+        matches!(segment.access(field, schema), Access::Rows)
+            && segment.narrow_column(field, schema).is_none()
+    };
     let mut token_tests = filter.predicate.token_tests().into_iter();
     filter.value_tests > 0
         || filter.compared.iter().any(lacks_column)
@@ -217,10 +227,11 @@ fn select_assuming(
     in_favour: bool,
     predicate: &Predicate,
     patterns: &Patterns,
+    schema: &Schema,
     live: &LiveSegment,
     reader: &Reader,
 ) -> Result<Vec<u64>, ReadError> {
-    let mut compiler = Compiler::new(&live.segment, reader);
+    let mut compiler = Compiler::new(schema, &live.segment, reader);
     (compiler.unanswered, compiler.patterns) = (in_favour, patterns);
     let plan = compiler.compile(predicate)?;
     if compiler.guessed {

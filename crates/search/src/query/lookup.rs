@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_model::{Document, Filter, Id, Projection};
+use freshet_model::{Aggregate, Document, Field, Filter, Id, Projection, Scalar};
 
+use super::aggregate::Aggregates;
 use super::ordered::ByField;
 use super::rows::{Place, count_kept};
 use super::scope::Scope;
@@ -86,7 +87,7 @@ impl Snapshot {
         let (mut round, mut window) =
             (Round::default(), Window::shared_by(self.live_segments().len()));
         for live in self.live_segments() {
-            if SegmentFilter::tests_rows(prepared, &live.segment) {
+            if SegmentFilter::tests_rows(prepared, self.schema(), &live.segment) {
                 let place = tested.place_of(live).unwrap_or_else(|| {
                     tested.segments.push((live.segment.clone(), SegmentFilter::NEW));
                     tested.segments.len() - 1
@@ -116,6 +117,31 @@ impl Snapshot {
         tested: &mut TestedRows,
         reader: &Reader,
     ) -> Result<Vec<Id>, ReadError> {
+        let mut scope = self.tested_scope(filter, tested, reader)?;
+        let mut ids = ByField::lowest_ids(limit.max(1), &mut scope, reader)?;
+        ids.truncate(limit);
+        Ok(ids)
+    }
+
+    /// The different values or elements that the matching documents have for `field`, in ascending order.
+    pub fn matching_values(
+        &self,
+        field: Field,
+        filter: &Filter,
+        tested: &mut TestedRows,
+        reader: &Reader,
+    ) -> Result<Vec<Scalar>, ReadError> {
+        let mut scope = self.tested_scope(filter, tested, reader)?;
+        let distinct = vec![(String::new(), Aggregate::Distinct(field.into()))];
+        Ok(Aggregates::new(distinct, self).run(&mut scope, reader)?.into_values())
+    }
+
+    fn tested_scope(
+        &self,
+        filter: &Filter,
+        tested: &mut TestedRows,
+        reader: &Reader,
+    ) -> Result<Scope, ReadError> {
         let mut scope = Scope::new(self.clone(), Some(filter.clone()));
         if let Some(prepared) = &scope.filter {
             self.test_rows(prepared, filter, tested, reader)?;
@@ -127,8 +153,6 @@ impl Snapshot {
         }
         // From here on it keeps no place between rounds, so no block may be let go of.
         scope.window = Window::UNBOUNDED;
-        let mut ids = ByField::lowest_ids(limit.max(1), &mut scope, reader)?;
-        ids.truncate(limit);
-        Ok(ids)
+        Ok(scope)
     }
 }

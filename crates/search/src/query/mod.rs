@@ -244,7 +244,9 @@ impl Search {
         let segment_rows: u64 = segments.clone().map(|segment| u64::from(segment.rows())).sum();
         let tail_rows = snapshot.size().unindexed_rows;
         let decoding = |field: Field| -> u64 {
-            let unindexed = segments.clone().filter(|it| matches!(it.access(field), Access::Rows));
+            let unindexed = segments
+                .clone()
+                .filter(|it| matches!(it.access(field, snapshot.schema()), Access::Rows));
             unindexed.map(|segment| u64::from(segment.rows()) * DECODED_ROW_NANOS).sum()
         };
         let returning =

@@ -244,13 +244,13 @@ impl FirstRows {
         scope: &mut SegmentScope<'_>,
     ) -> Result<(), ReadError> {
         let segment = &*scope.live.segment;
-        let (walk, column, nulls) = match (pass, segment.access(order.field)) {
+        let (walk, column, nulls) = match (pass, segment.access(order.field, scope.schema)) {
             (Pass::Rows(scan), _) => return self.read_rows(scan, order, scope),
             (Pass::Values(walk), Access::Column(column)) => (walk, column, None),
             (Pass::Values(_), _) => return Ok(()),
             (Pass::Nulls(walk, Some(nulls)), _) => (walk, segment.ids(), Some(&*nulls)),
             (Pass::Nulls(walk, unset), _) => {
-                let nulls = SegmentFilter::nulls(order.field, segment, scope.reader)?;
+                let nulls = SegmentFilter::nulls(order.field, scope.schema, segment, scope.reader)?;
                 (walk, segment.ids(), Some(&*unset.insert(nulls)))
             }
         };
@@ -276,14 +276,20 @@ impl FirstRows {
         order: Order,
         scope: &mut SegmentScope<'_>,
     ) -> Result<(), ReadError> {
-        scan.run(&scope.live.segment, scope.reader, scope.window, |row, stored| {
-            let key = key_in_row(scope.schema, stored, order.field)?.map(|key| order.copy(key));
-            self.found.push((key, Some(stored.id_key(scope.schema)?.to_owned()), row));
-            if self.found.len() / 4 > order.count {
-                self.keep_first(order);
-            }
-            Ok(())
-        })?;
+        scan.run_under(
+            scope.schema,
+            &scope.live.segment,
+            scope.reader,
+            scope.window,
+            |row, stored| {
+                let key = key_in_row(scope.schema, stored, order.field)?.map(|key| order.copy(key));
+                self.found.push((key, Some(stored.id_key(scope.schema)?.to_owned()), row));
+                if self.found.len() / 4 > order.count {
+                    self.keep_first(order);
+                }
+                Ok(())
+            },
+        )?;
         self.keep_first(order);
         Ok(())
     }
@@ -303,7 +309,7 @@ impl FirstRows {
 fn plan(order: Order, scope: &mut SegmentScope<'_>) -> Result<Vec<Pass>, ReadError> {
     let (live, filter) = (scope.live, scope.filter);
     let blocks = live.segment.through(scope.reader);
-    let column = match live.segment.access(order.field) {
+    let column = match live.segment.access(order.field, scope.schema) {
         Access::Rows => {
             return Ok(vec![Pass::Rows(RowScan::new(scope.matches()?.to_list(), scope.window))]);
         }

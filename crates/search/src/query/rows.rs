@@ -47,7 +47,10 @@ impl Place {
                 let record = segment.table().get(self.row, RowRecord::Attributes, reader)?;
                 let stored = StoredRow(&record);
                 let vectors = without_stand_ins(vectors?, stored, snapshot.schema())?;
-                Document { vectors, ..stored.decode(snapshot.schema(), &projection.attributes)? }
+                Document {
+                    vectors,
+                    ..segment.decode(stored, snapshot.schema(), &projection.attributes)?
+                }
             }
             Part::Chunk(index) => {
                 let chunk = &snapshot.tail().chunks()[index as usize].chunk;

@@ -151,7 +151,11 @@ impl Total {
         match self.aggregate.field().map(|field| document.field(field)) {
             Some(None) => {}
             Some(Some([value])) => self.add(Key::of(value)),
-            // Only a count reads no field, or an array.
+            // A subquery selects an array's elements.
+            Some(Some(elements)) if matches!(self.aggregate, Aggregate::Distinct(_)) => {
+                elements.iter().for_each(|element| self.add(Key::of(element)));
+            }
+            // Otherwise only a count reads no field, or an array.
             _ => self.add_rows(1),
         }
     }

@@ -36,7 +36,7 @@ impl ValueScan {
         mut visit: impl FnMut(Key<'_>, u32),
     ) -> Result<(), ReadError> {
         let (segment, schema) = (&*scope.live.segment, scope.schema);
-        match (&mut *self, segment.access(field)) {
+        match (&mut *self, segment.access(field, schema)) {
             (Self::Unplanned, access @ (Access::Column(_) | Access::Rows)) => {
                 let matches = scope.matches()?;
                 let read_cost = u64::from(matches.estimate()) * POSTINGS_PER_ROW_READ;
@@ -53,7 +53,7 @@ impl ValueScan {
                 return self.run(field, scope, visit);
             }
             (Self::Rows(scan), _) => {
-                scan.run(segment, scope.reader, scope.window, |row, stored| {
+                scan.run_under(schema, segment, scope.reader, scope.window, |row, stored| {
                     visit_row(schema, stored, field, |key| visit(key, row))
                 })?;
             }
@@ -82,21 +82,21 @@ pub(super) struct Presence {
 impl Presence {
     pub fn run(&mut self, field: Field, scope: &mut SegmentScope<'_>) -> Result<&[u64], ReadError> {
         let (segment, reader) = (&*scope.live.segment, scope.reader);
-        let rows = match (&mut self.rows, segment.access(field)) {
+        let rows = match (&mut self.rows, segment.access(field, scope.schema)) {
             (Some(rows), _) => rows,
             (unset, Access::Rows) => {
                 self.scan = Some(RowScan::new(scope.matches()?.to_list(), scope.window));
                 unset.insert(bitmap::of(segment.rows(), &[]))
             }
             (unset, _) => {
-                let nulls = SegmentFilter::nulls(field, segment, reader);
+                let nulls = SegmentFilter::nulls(field, scope.schema, segment, reader);
                 let mut rows = scope.matches()?.to_bitmap();
                 bitmap::subtract(&mut rows, &nulls?);
                 unset.insert(rows)
             }
         };
         if let (Some(scan), Some(attribute)) = (&mut self.scan, field.attribute()) {
-            scan.run(segment, reader, scope.window, |row, stored| {
+            scan.run_under(scope.schema, segment, reader, scope.window, |row, stored| {
                 if stored.cell(attribute)?.is_some() {
                     bitmap::set(rows, row);
                 }

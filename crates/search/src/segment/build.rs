@@ -116,8 +116,18 @@ pub(super) fn build(
     let mut prefetches = Vec::new();
     let indexes = indexes.finish(&row_numbers, &mut writer, &mut prefetches)?;
 
-    let directory =
-        Directory { rows, logical_bytes, row_sizes, table, ids, tombstones, attributes, indexes };
+    let known_attributes = (!schema.derivations(0).is_empty()).then_some(schema.attributes.len());
+    let directory = Directory {
+        rows,
+        logical_bytes,
+        row_sizes,
+        table,
+        ids,
+        tombstones,
+        attributes,
+        known_attributes,
+        indexes,
+    };
     let directory_block = writer.push(&envelope::encode(&directory));
     let info = SegmentInfo {
         object,

@@ -30,14 +30,16 @@ pub fn fold_within(
     object: ObjectId,
     rotation: Rotation,
     schema: &Schema,
-    changes: Vec<Changes>,
+    mut changes: Vec<Changes>,
     keep_tombstones: bool,
     spare_bytes: u64,
 ) -> Result<Option<Built>, Damaged> {
     let (mut bytes, mut ends) = (Vec::new(), vec![0]);
-    for entry in &changes {
+    let derivations = schema.derivations(0);
+    for entry in &mut changes {
         validate::check_changes(schema, entry)?;
-        for document in &entry.upserts {
+        for document in &mut entry.upserts {
+            derivations.complete(document);
             row::encode(document, &mut bytes);
             ends.push(bytes.len());
         }

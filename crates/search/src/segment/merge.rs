@@ -10,6 +10,7 @@ use freshet_model::Schema;
 use freshet_vector::Rotation;
 
 use super::build::{Version, build, survey};
+use super::lagging::Completer;
 use super::{Built, Segment, SegmentInfo};
 use crate::blocks::ensure;
 use crate::dictionary::PAGE_KEYS;
@@ -72,6 +73,8 @@ pub fn merge_with(
         old_texts = round.attempt(read)?.unwrap_or_default();
     }
     round.finish()?;
+    let lags = loaded.iter().any(|input| input.segment.completer(schema).is_some());
+    let mut completer = lags.then(|| Completer::new(schema, schema.derivations(0))).flatten();
     // Growing it would hold two copies of the largest list that a merge has.
     let entries = |it: &Input| it.live.len() + it.tombstones.len() * PAGE_KEYS;
     let mut versions = Vec::with_capacity(loaded.iter().map(entries).sum());
@@ -79,6 +82,9 @@ pub fn merge_with(
         let needless = needless.and_then(|each| each.get(source as usize));
         input.list_tombstones(schema, needless, &mut versions)?;
         input.list_rows(schema, source, &mut versions)?;
+    }
+    if let Some(completer) = &mut completer {
+        completer.complete_all(&mut versions)?;
     }
     let sources: Vec<_> = loaded.iter().map(|input| Source::Segment(&input.indexes)).collect();
     // Such a merge was forecast for the worst text. Were it to give up too, it would be repeated for ever.

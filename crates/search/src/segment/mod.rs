@@ -7,6 +7,7 @@
 mod build;
 mod fold;
 mod front;
+mod lagging;
 mod live;
 mod lookups;
 mod merge;
@@ -124,6 +125,9 @@ struct Directory {
     tombstones: Dictionary,
     /// The attributes that some row holds, ascending. All others are null throughout.
     attributes: Vec<AttributeId>,
+    /// How many attributes its schema had, if any was derived. Its rows lack only those that came later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    known_attributes: Option<usize>,
     /// Taken out when the segment is opened.
     indexes: Kinds<index::Layout>,
 }
@@ -153,6 +157,7 @@ pub(crate) enum Access<'a> {
     Null,
     Column(&'a Column),
     /// It was not filterable when the segment was built, or its strings are too alike, so only the row table has it.
+    /// Or the segment [lags](lagging).
     Rows,
 }
 
@@ -230,11 +235,12 @@ impl Segment {
         &self.indexes
     }
 
-    pub(crate) fn access(&self, field: Field) -> Access<'_> {
+    pub(crate) fn access(&self, field: Field, schema: &Schema) -> Access<'_> {
         let Field::Attribute(attribute) = field else { return Access::Column(self.ids()) };
         match self.indexes.columns.get(attribute) {
             Some(column) => Access::Column(column),
             None if self.holds(attribute) => Access::Rows,
+            None if self.lagging_source(attribute, schema).is_some() => Access::Rows,
             None => Access::Null,
         }
     }
@@ -281,9 +287,10 @@ impl Segment {
     }
 
     /// Whether a merge must bring it up to `schema`: it lacks a text index that is asked for, holds
-    /// values of a dropped attribute, or has vector codes that searches cannot use.
+    /// values of a dropped attribute, [lags](lagging), or has vector codes that searches cannot use.
     pub fn needs_text_index(&self, schema: &Schema) -> bool {
         self.holds_dropped_values(schema)
+            || self.completer(schema).is_some()
             || self.indexes.vectors.are_outdated()
             || searchable(schema)
                 .any(|(attribute, analysis)| self.has_no_text_index(attribute, &analysis))

@@ -129,7 +129,7 @@ impl Segment {
     fn new_column_bytes(&self, schema: &Schema) -> u64 {
         let attributes = schema.attributes.iter().zip((0..=u16::MAX).map(AttributeId));
         let lacking = attributes.filter(|(it, id)| {
-            it.filterable && matches!(self.access(Field::Attribute(*id)), Access::Rows)
+            it.filterable && matches!(self.access(Field::Attribute(*id), schema), Access::Rows)
         });
         let factor = |is_array| if is_array { NEW_ARRAY_COLUMN_FACTOR } else { NEW_COLUMN_FACTOR };
         let dimensions = schema.live_vectors().filter(|(_, it)| it.presence.is_none());

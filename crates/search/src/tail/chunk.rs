@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use freshet_format::Damaged;
 use freshet_model::text::TokenTest;
-use freshet_model::{AttributeId, Changes, Document, Id, Schema};
+use freshet_model::{AttributeId, Changes, Derivations, Document, Id, Schema};
 
 use crate::blocks::ensure;
 use crate::index::text::matching;
@@ -31,6 +31,8 @@ struct Contents {
     document_bytes: u64,
     delete_bytes: u64,
     excess_bytes: u64,
+    /// How many attributes its schema had. Its documents lack only the derived ones that came later.
+    known_attributes: usize,
 }
 
 impl Chunk {
@@ -45,6 +47,8 @@ impl Chunk {
             && documents.iter().all(|document| deletes.binary_search(&document.id).is_err());
         ensure(distinct, "an entry changes an id twice")?;
 
+        let derivations = schema.derivations(0);
+        documents.iter_mut().for_each(|document| derivations.complete(document));
         let indexes = Indexes::tail(schema, &documents)?;
         let document_bytes = documents.iter().map(Document::logical_bytes).sum();
         Ok(Self(Arc::new(Contents {
@@ -52,11 +56,27 @@ impl Chunk {
                 + indexes.columns.least_bytes()
                 + (documents.len() + deletes.len()) as u64 * LATEST_BYTES,
             indexes,
+            known_attributes: schema.attributes.len(),
             document_bytes,
             delete_bytes: deletes.iter().map(|id| id.0.logical_bytes()).sum(),
             documents,
             deletes,
         })))
+    }
+
+    pub(super) fn known_attributes(&self) -> usize {
+        self.0.known_attributes
+    }
+
+    /// The same rows in the same order under a later `schema`, if they may lack one of its `derivations`.
+    pub(super) fn completed(&self, schema: &Schema, derivations: &Derivations) -> Option<Self> {
+        let Contents { documents, deletes, .. } = &*self.0;
+        // A replay may pass through schemas that are earlier than the head's.
+        let is_later = self.known_attributes() < schema.attributes.len();
+        (is_later && documents.iter().any(|document| derivations.concern(document))).then(|| {
+            let changes = Changes { upserts: documents.clone(), deletes: deletes.clone() };
+            Self::new(schema, changes).expect("what fits a schema fits every later one")
+        })
     }
 
     /// Its rows, ascending by id.

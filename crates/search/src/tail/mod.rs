@@ -84,6 +84,8 @@ pub(crate) struct Tail {
     /// What queries search. Each has the live rows of one entry, or of a run of them.
     chunks: Vec<LiveChunk>,
     first_sequence: u64,
+    /// Every row has what is derived among this many of the schema's attributes.
+    known_attributes: usize,
     /// Shares its nodes with earlier snapshots. The nodes of a hash trie would be mostly empty, and
     /// take several times what the backlog charges for a delete or a small row.
     latest: imbl::OrdMap<Id, Latest>,
@@ -106,6 +108,7 @@ impl Tail {
     pub fn push<'a>(&mut self, chunk: &'a Chunk, new_ids: &mut Vec<&'a Id>) {
         let sequence = self.first_sequence + self.entries.len() as u64;
         let mut hides_rows = false;
+        self.known_attributes = self.known_attributes.min(chunk.known_attributes());
         for (id, row) in chunk.ids() {
             match self.latest.insert(id.clone(), Latest { sequence, row }) {
                 None => new_ids.push(id),
@@ -128,6 +131,30 @@ impl Tail {
             entries: sequence..sequence + 1,
             is_compacted: false,
         });
+    }
+
+    /// Rebuilds the chunks that lack an attribute which `schema` has [derived](freshet_model::Source) since.
+    pub fn derive(&mut self, schema: &Schema) {
+        let derivations = schema.derivations(self.known_attributes);
+        self.known_attributes = schema.attributes.len();
+        if derivations.is_empty() {
+            return;
+        }
+        for (entry, sequence) in self.entries.iter_mut().zip(self.first_sequence..) {
+            let Some(chunk) = entry.chunk.completed(schema, &derivations) else { continue };
+            let is_live =
+                |it: &&Document| self.latest.get(&it.id).is_some_and(|it| it.sequence == sequence);
+            entry.live_bytes =
+                chunk.documents().iter().filter(is_live).map(Document::logical_bytes).sum();
+            entry.chunk = chunk;
+        }
+        for LiveChunk { chunk, entries, is_compacted, .. } in &mut self.chunks {
+            if !*is_compacted {
+                *chunk = self.entries[(entries.start - self.first_sequence) as usize].chunk.clone();
+            } else if let Some(completed) = chunk.completed(schema, &derivations) {
+                *chunk = completed;
+            }
+        }
     }
 
     /// Rebuilds runs of small chunks as one each. A schema only grows, so the last describes them all.
@@ -156,7 +183,7 @@ impl Tail {
         let first_sequence = self.first_sequence + entries as u64;
         let chunks = self.chunks.iter().filter(|it| it.entries.end > first_sequence);
         let (chunks, latest) = (chunks.cloned().collect(), self.latest.clone());
-        let mut rest = Self { entries: kept.to_vec(), chunks, first_sequence, latest };
+        let mut rest = Self { entries: kept.to_vec(), chunks, first_sequence, latest, ..*self };
         let mut changed_again = Vec::new();
         if kept.is_empty() {
             rest.latest.clear();

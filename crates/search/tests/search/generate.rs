@@ -56,6 +56,7 @@ pub fn scalar(scalar_type: ScalarType, number: u32) -> Scalar {
             0 => format!("{}{number}", "\u{10ffff}é".repeat(12)).into(),
             _ => number.to_string().into(),
         }),
+        ScalarType::Json => Scalar::Json(format!("[{number}]").into()),
         ScalarType::Bytes => Scalar::Bytes(number.to_le_bytes().into()),
         ScalarType::Uuid => {
             let spread = u128::from(number).wrapping_mul(u128::MAX / 0x1234_5679);

@@ -88,9 +88,10 @@ function resultTable(namespace, schema, rows) {
   const vectors = Object.keys(schema).filter((name) => schema[name].ann);
   // An attribute may be named like something that every object inherits.
   const valueOf = (row, name) => (Object.hasOwn(row, name) ? row[name] : undefined);
-  const cell = (value) => {
-    // Stored values are flat, so only a highlight holds objects.
-    if (Array.isArray(value) && typeof value[0]?.text === "string") return element("div", {}, ...value.map(fragmentLine));
+  const cell = (name, value) => {
+    // A stored `json` value may look just like a highlight.
+    const mayBeHighlight = !Object.hasOwn(schema, name) || schema[name].type !== "json";
+    if (mayBeHighlight && Array.isArray(value) && typeof value[0]?.text === "string") return element("div", {}, ...value.map(fragmentLine));
     const text = (typeof value === "string" ? value : (JSON.stringify(value) ?? NONE)).slice(0, MOST_CELL_CHARACTERS);
     return element("span", { title: text }, text);
   };
@@ -103,7 +104,7 @@ function resultTable(namespace, schema, rows) {
     return element("button", { className: "quiet", onclick }, "Find similar");
   };
   const names = [...new Set(rows.flatMap(Object.keys))];
-  const columns = names.filter((name) => !vectors.includes(name)).map((name) => [name, (row) => cell(valueOf(row, name))]);
+  const columns = names.filter((name) => !vectors.includes(name)).map((name) => [name, (row) => cell(name, valueOf(row, name))]);
   columns.push(...names.filter((name) => vectors.includes(name)).map((name) => [name, similar(name)]));
   return fillTable(element("table", {}), columns, rows);
 }

@@ -71,6 +71,12 @@ pub struct Entry {
 }
 
 impl Entry {
+    fn required_features(&self) -> Vec<Feature> {
+        Vec::from_iter(
+            self.schema.iter().filter(|it| it.needs_format_8()).map(|_| features::FORMAT_8),
+        )
+    }
+
     /// Fails if one of `claims` began the entry's epoch, and another claim wrote it. An entry from before
     /// those claims is held against the `old` ones instead.
     pub fn check_claim(&self, name: &Name, claims: &Claims, old: &OldEntries) -> Result<(), Error> {
@@ -108,6 +114,11 @@ impl NameHash {
 
 impl Stored for Record {
     const MAGIC: [u8; 4] = *b"FRLG";
+    const FEATURES: &[Feature] = features::ALL;
+
+    fn required_features(&self) -> Vec<Feature> {
+        if let Self::Entry(entry) = self { entry.required_features() } else { Vec::new() }
+    }
 }
 
 /// A [`Record`] in any of the forms in which it is stored.
@@ -126,7 +137,8 @@ impl Stored for Form {
 
     fn required_features(&self) -> Vec<Feature> {
         match self {
-            Self::Entry(_) | Self::Seal(_) | Self::SealOf(..) => Vec::new(),
+            Self::Entry(entry) => entry.required_features(),
+            Self::Seal(_) | Self::SealOf(..) => Vec::new(),
             Self::Halved(_) => vec![features::FORMAT_8],
             Self::Compressed(_) => vec![features::COMPRESSED_LOG],
         }

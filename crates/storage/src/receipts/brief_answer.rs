@@ -26,6 +26,7 @@ const NOT_FOUND: u64 = 18;
 const TOO_LARGE: u64 = 19;
 const OVER_QUOTA: u64 = 20;
 const NAME_IN_USE: u64 = 21;
+const CONDITION_FAILED: u64 = 22;
 
 impl Receipt {
     /// The hashes that a late resend would look for, with what it would find. None if it could stop no resend.
@@ -85,6 +86,7 @@ fn numbers(answer: &Result<WriteOutcome, Refusal>) -> Option<Vec<u64>> {
         Err(Refusal::TooLarge(_)) => return Some(vec![TOO_LARGE]),
         Err(Refusal::OverQuota(_)) => return Some(vec![OVER_QUOTA]),
         Err(Refusal::NameInUse(_)) => return Some(vec![NAME_IN_USE]),
+        Err(Refusal::ConditionFailed) => return Some(vec![CONDITION_FAILED]),
         Ok(_) | Err(Refusal::KeyRefused(_) | Refusal::Damaged(_)) => return None,
     };
     let mut numbers =
@@ -146,6 +148,7 @@ impl BriefAnswer {
             TOO_LARGE => return Some(Err(Error::TooLarge(text()))),
             OVER_QUOTA => return Some(Err(Error::OverQuota(text()))),
             NAME_IN_USE => return Some(Err(Error::NameInUse(name.to_string()))),
+            CONDITION_FAILED => return Some(Err(Error::ConditionFailed)),
             _ => return None,
         };
         let (logical_bytes, rows_remaining) = (next()?, shape & ROWS_REMAINING != 0);

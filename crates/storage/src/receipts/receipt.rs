@@ -129,6 +129,8 @@ pub enum Refusal {
     /// This and the next are causes of [`Error::CopyFailed`].
     KeyRefused(String),
     Damaged(String),
+    /// It needs `format-8`.
+    ConditionFailed,
 }
 
 impl Refusal {
@@ -142,6 +144,7 @@ impl Refusal {
             Error::TooLarge(text) => Self::TooLarge(cut(text)),
             Error::OverQuota(text) | Error::Forbidden(text) => Self::OverQuota(cut(text)),
             Error::NameInUse(text) => Self::NameInUse(cut(text)),
+            Error::ConditionFailed => Self::ConditionFailed,
             Error::CopyFailed(cause) => match &**cause {
                 Error::KeyRefused(text) => Self::KeyRefused(cut(text)),
                 damage => Self::Damaged(cut(&damage.to_string())),
@@ -170,7 +173,10 @@ impl Refusal {
         | Self::OverQuota(text)
         | Self::NameInUse(text)
         | Self::KeyRefused(text)
-        | Self::Damaged(text)) = self;
+        | Self::Damaged(text)) = self
+        else {
+            return "";
+        };
         text
     }
 }
@@ -184,6 +190,7 @@ impl From<Refusal> for Error {
             Refusal::TooLarge(text) => Self::TooLarge(text),
             Refusal::OverQuota(text) => Self::OverQuota(text),
             Refusal::NameInUse(text) => Self::NameInUse(text),
+            Refusal::ConditionFailed => Self::ConditionFailed,
             Refusal::KeyRefused(text) => Self::CopyFailed(Self::KeyRefused(text).into()),
             Refusal::Damaged(text) => Self::CopyFailed(Self::Damaged(text).into()),
         }

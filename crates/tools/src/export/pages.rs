@@ -170,8 +170,7 @@ impl Schemas {
         for (name, declaration) in schema.as_object().into_iter().flatten() {
             // An import could not give one name both types.
             let earlier = self.types.entry(name.clone()).or_insert(declaration["type"].clone());
-            let is_array = declaration["type"].as_str().is_some_and(|it| it.starts_with("[]"));
-            if *earlier == UNSETTLED_ARRAY && is_array {
+            if earlier.as_str().zip(declaration["type"].as_str()).is_some_and(may_become) {
                 *earlier = declaration["type"].clone();
             }
             ensure!(*earlier == declaration["type"], "`{name}` got another type meanwhile");
@@ -197,6 +196,14 @@ impl Schemas {
     }
 }
 
+/// Whether an import can change an attribute from the one type to the other, as its namespace has done.
+fn may_become((earlier, later): (&str, &str)) -> bool {
+    match earlier {
+        UNSETTLED_ARRAY => later.starts_with("[]") || later == "json",
+        _ => matches!((earlier, later), ("int", "float") | ("[]int", "[]float")),
+    }
+}
+
 /// Whether every value in `rows` is one of the type that `schema` gives its attribute.
 fn describes(schema: &Value, rows: &[Row]) -> bool {
     rows.iter().flatten().all(|(name, value)| match schema[name]["type"].as_str() {
@@ -213,6 +220,7 @@ fn is_of_type(type_name: &str, value: &RawValue) -> bool {
     }
     let text = json.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
     match type_name {
+        "json" => true,
         "bool" => json.parse::<bool>().is_ok(),
         "int" => json.parse::<i64>().is_ok(),
         "uint" => json.parse::<u64>().is_ok(),

@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use uuid::Uuid;
 
-use super::types::is_unknown;
+use super::types::{is_nested, is_unknown};
 use crate::many::Jobs;
 use crate::remote::Remote;
 use crate::source::{Declarations, Record, is_vector_type};
@@ -70,7 +70,8 @@ impl Seen {
             let numbers = value.get().trim_start_matches('[').trim_start();
             let is_float = numbers
                 .starts_with(|first: char| first == '-' || first.is_ascii_digit())
-                && numbers.contains(['.', 'e', 'E']);
+                && numbers.contains(['.', 'e', 'E'])
+                && !is_nested(value.get());
             let floats = if value.get().starts_with('[') { "[]float" } else { "float" };
             let found = self.0.entry(name.clone()).or_default();
             *found = found.or(is_float.then_some(floats));

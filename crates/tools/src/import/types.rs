@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use freshet_api::UNKNOWN_TYPE;
+use serde_json::value::RawValue;
 
 use crate::source::{Declarations, Record, significant_digits};
 
@@ -23,6 +24,8 @@ pub(super) struct Types {
     typed: BTreeSet<String>,
     floats: BTreeSet<String>,
     datetimes: BTreeSet<String>,
+    /// These keep every digit.
+    jsons: BTreeSet<String>,
     /// The column and the row of the first time that would be cut.
     fine_time: Option<(String, u64)>,
     /// The column and the row of the first number that stands for a time.
@@ -47,6 +50,7 @@ impl Types {
             };
             self.has_uuid_ids |= name == "id" && declared == "uuid";
             self.floats.extend(declared.ends_with("float").then(|| name.clone()));
+            self.jsons.extend((declared == "json").then(|| name.clone()));
             // The namespace and `--schema` come first here, and override the file's schema lines.
             if self.typed.insert(name.clone()) && declared.ends_with("datetime") {
                 self.datetimes.insert(name.clone());
@@ -73,6 +77,15 @@ impl Types {
         let mut gives_type = false;
         for (name, value) in record {
             let value = value.get();
+            if self.jsons.contains(name) {
+                continue;
+            }
+            // Empty arrays before it need no declaration, since `json` takes them in.
+            if !self.typed.contains(name) && is_nested(value) {
+                self.jsons.insert(name.clone());
+                gives_type |= self.typed.insert(name.clone());
+                continue;
+            }
             let elements = value.trim_start_matches('[').trim_end_matches(']').trim();
             if elements.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
                 self.note_numbers(name, elements, number);
@@ -136,6 +149,16 @@ impl Types {
 /// Whether the first real value has yet to settle this type.
 pub(super) fn is_unknown(type_name: &str) -> bool {
     type_name.trim_start_matches("[]") == UNKNOWN_TYPE
+}
+
+/// Whether a value is an object, or an array that holds objects or arrays.
+pub(super) fn is_nested(json: &str) -> bool {
+    let starts_nested = |it: &&RawValue| it.get().starts_with(['{', '[']);
+    let elements = || serde_json::from_str::<Vec<&RawValue>>(json).unwrap_or_default();
+    json.starts_with('{')
+        || json
+            .strip_prefix('[')
+            .is_some_and(|it| it.contains(['{', '[']) && elements().iter().any(starts_nested))
 }
 
 /// Whether the nearest float has other digits than `number`.

@@ -9,8 +9,8 @@ use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 
 use super::files::{Text, buffered, open_text};
 use super::record::{
-    Declarations, EXPORT_FAILED, EXPORT_KEY, ExportMark, Reader, Record, SCHEMA_KEY, nested_column,
-    no_column, reading, repeated_column,
+    Declarations, EXPORT_FAILED, EXPORT_KEY, ExportMark, Reader, Record, SCHEMA_KEY, no_column,
+    reading, repeated_column,
 };
 
 /// Twice the longest write that a node takes by default. A longer line is a file of some other kind.
@@ -43,9 +43,23 @@ pub(super) fn survey(paths: &[&Path], dropped: &[String], flattens: bool) -> Res
             input = check_start_of_pipe(input, &dropped)?;
         }
         Ok(Box::new(checking_exports(objects(input)?).map(move |object| {
-            flatten(object?, flattens, &mut |name| dropped.iter().all(|it| it != name))
+            let record =
+                flatten(object?, flattens, &mut |name| dropped.iter().all(|it| it != name))?;
+            check_none_is_inside(&record, &dropped).map(|()| record)
         })))
     }))
+}
+
+/// An object is kept whole, and so would let in a field that was to stay out.
+fn check_none_is_inside(record: &Record, dropped: &[String]) -> Result<()> {
+    for name in dropped {
+        let mut around = name.match_indices('.').filter_map(|(end, _)| record.get(&name[..end]));
+        ensure!(
+            !around.any(|it| it.get().starts_with('{')),
+            "to drop the field `{name}`, give --flatten"
+        );
+    }
+    Ok(())
 }
 
 /// Takes the marks out of `objects`, and fails unless each export among them is whole.
@@ -146,12 +160,11 @@ fn flatten(
         if !keeps(&name) {
             continue;
         }
-        if name == SCHEMA_KEY || !value.get().starts_with('{') {
+        if !is_allowed || name == SCHEMA_KEY || !value.get().starts_with('{') {
             ensure!(!flat.contains_key(&name), repeated_column(&name));
             flat.insert(name, value);
             continue;
         }
-        ensure!(is_allowed, nested_column(&name));
         ensure!(name.len() < MAX_NAME_BYTES, "`{name}` is nested too deeply");
         let Line(inner) = serde_json::from_str(value.get())?;
         fields.extend(inner.into_iter().map(|(field, value)| (format!("{name}.{field}"), value)));

@@ -103,13 +103,6 @@ pub(super) fn repeated_column(name: &str) -> anyhow::Error {
     anyhow!("two columns are named `{name}`")
 }
 
-pub(super) fn nested_column(name: &str) -> anyhow::Error {
-    anyhow!(
-        "the column `{name}` has fields of its own: make each an attribute with --flatten, or leave \
-         it out with --drop-column"
-    )
-}
-
 /// A misspelt name would let in the very column that was to stay out.
 pub(super) fn no_column(name: &str) -> anyhow::Error {
     anyhow!("there is no column `{name}` to drop")

@@ -236,7 +236,11 @@ impl Plan {
             writers,
             write_gap: ms(dice.pick(&[20, 200, 200, 2_000])),
             read_gap: ms(dice.pick(&[30, 30, 100, 1_000])),
-            shape: Shape { has_text: dice.chance(0.4), has_second_vector: dice.chance(0.3) },
+            shape: Shape {
+                has_text: dice.chance(0.4),
+                has_second_vector: dice.chance(0.3),
+                ..Shape::default()
+            },
             ..Self::default()
         }
     }

@@ -354,7 +354,7 @@ fn schemas(plan: Plan, dice: &Dice) -> Plan {
     plan.settings.backlog_limit_bytes = 8 << 10;
     plan.settings.checkpoint_lookups = dice.pick(&[0, plan.settings.checkpoint_lookups]);
     Plan {
-        shape: Shape { has_text: true, has_second_vector: dice.chance(0.7) },
+        shape: Shape { has_text: true, has_second_vector: dice.chance(0.7), ..Shape::default() },
         nodes: dice.pick(&[3, 4]),
         indexer_memory_bytes: dice.pick(&[12 << 10, 32 << 10, 1 << 30]),
         follow_gap: Some(ms(500)),

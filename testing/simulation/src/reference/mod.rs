@@ -1,11 +1,13 @@
 //! The trivially correct namespace that the real one is compared with: a map and a full scan.
 
+mod metadata;
 mod shaping;
 mod text;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub use self::metadata::{Related, half_weights, page};
 pub use self::shaping::Shaped;
 pub use self::text::{Relevance, TextSearch, TokenFilter, TokenRule, WORDS, text};
 
@@ -35,6 +37,10 @@ pub struct Shape {
     pub has_text: bool,
     /// A vector in [`Space::Second`]. Beside a text it is nullable, and one row in three lacks it.
     pub has_second_vector: bool,
+    /// A `json` value with a [`page`].
+    pub has_metadata: bool,
+    /// A [weight](half_weights).
+    pub has_weight: bool,
 }
 
 impl Row {
@@ -88,6 +94,8 @@ pub struct Options {
     pub text_search: Option<TextSearch>,
     /// Whether queries may not order by the stamp.
     pub is_stamp_unfilterable: bool,
+    /// Whether the path to the [`page`] is declared.
+    pub has_path: bool,
 }
 
 /// What a namespace holds.
@@ -115,12 +123,16 @@ pub struct Batch {
     pub score: u64,
     /// The shape of the rows that it upserts.
     pub shape: Shape,
+    /// It does nothing if the row with this id has this score.
+    pub unless: Option<(u64, u64)>,
     /// First, changes the schema.
     pub options: Option<Options>,
     /// Then deletes the rows with this score,
     pub delete_where: Option<u64>,
     /// or else those whose text passes this. Its `options` must then turn text search on.
     pub delete_containing: Option<TokenFilter>,
+    /// or else those that have the score of the row with this id.
+    pub delete_peers_of: Option<u64>,
     /// Then patches the rows with this score.
     pub patch_where: Option<u64>,
     /// Then, by id and with no id twice: upserts,
@@ -158,6 +170,8 @@ pub enum Query {
     Containing(TokenFilter),
     /// It is asked only of rows that have texts.
     Shaped(Shaped),
+    /// The rows that pass this.
+    Related(Related),
 }
 
 /// Something that a client asks of a namespace.
@@ -191,7 +205,7 @@ pub enum Operation {
 pub enum Answer {
     /// No such namespace.
     Absent,
-    /// A copy's destination has documents, or a name to undelete is in use.
+    /// A copy's destination has documents, a name to undelete is in use, or a write's condition fails.
     Occupied,
     /// The namespace is read-only.
     ReadOnly,
@@ -299,13 +313,21 @@ impl Operation {
 impl Batch {
     fn apply(&self, Contents { rows, options, is_unsettled, .. }: &mut Contents) -> Answer {
         let Self { stamp, score, shape, .. } = *self;
+        if self
+            .unless
+            .is_some_and(|(id, score)| rows.get(&id).is_some_and(|row| row.score == score))
+        {
+            return Answer::Occupied;
+        }
+        let mut doomed_scores = metadata::scores_of(rows, self.delete_peers_of.as_slice());
+        doomed_scores.extend(self.delete_where);
         *options = self.options.unwrap_or(*options);
         *is_unsettled &= self.upserts.is_empty();
         let [mut upserted, mut patched, mut deleted] = <[BTreeSet<u64>; 3]>::default();
         let doomed =
             rows.extract_if(.., |&id, row| match (&self.delete_containing, options.text_search) {
                 (Some(filter), Some(search)) => search.matches(filter, id, row),
-                _ => Some(row.score) == self.delete_where,
+                _ => doomed_scores.contains(&row.score),
             });
         deleted.extend(doomed.map(|(id, _)| id));
         let mut patch = |id, row: &mut Row| {
@@ -362,6 +384,7 @@ impl Query {
         match *self {
             Self::All | Self::Halves(_) => Answer::Rows(matching(None).collect()),
             Self::Shaped(ref shaped) => shaped.answer(contents),
+            Self::Related(ref related) => related.answer(contents),
             Self::Size => Answer::Count(rows.len() as u64),
             Self::Among(ref ids) => {
                 Answer::Rows(matching(None).filter(|(id, _)| ids.contains(id)).collect())

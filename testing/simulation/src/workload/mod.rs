@@ -222,6 +222,9 @@ impl Workload {
             _ if self.plan().shape.has_text && dice.chance(0.3) => {
                 Operation::Read(self.text_query())
             }
+            _ if self.plan().shape.has_metadata && dice.chance(0.3) => {
+                Operation::Read(self.related_query())
+            }
             0 => Operation::Listed,
             1 => return self.hint(node, namespace, patience).await,
             2 => Operation::Exists,
@@ -277,6 +280,12 @@ impl Workload {
         let dice = self.dice();
         let plain = self.empty_batch();
         let batch = match self.choose_action() {
+            Action::Upsert | Action::Mixed
+                if self.plan().shape.has_metadata && dice.chance(0.3) =>
+            {
+                let options = dice.chance(0.2).then(|| self.any_options());
+                self.with_guard_or_subquery(Batch { options, ..self.mixed(plain) })
+            }
             Action::Upsert => {
                 Batch { upserts: self.ids(), options: self.incidental_options(), ..plain }
             }

@@ -2,14 +2,15 @@
 
 use super::{SCORES, Workload};
 use crate::reference::{
-    Batch, Operation, Options, Query, Shaped, Space, TextSearch, TokenFilter, TokenRule, WORDS,
+    Batch, Operation, Options, Query, Related, Shaped, Space, TextSearch, TokenFilter, TokenRule,
+    WORDS,
 };
 
 /// With more rows than this, an approximate search may differ from the reference.
 const MAX_ROWS_FOR_EXACT_ANN: u64 = 40;
 
 pub(super) const USUAL_OPTIONS: Options =
-    Options { text_search: Some(TextSearch::Words), is_stamp_unfilterable: false };
+    Options { text_search: Some(TextSearch::Words), is_stamp_unfilterable: false, has_path: false };
 
 impl Workload {
     /// Has every kind of index that the rows have answer for every namespace.
@@ -50,6 +51,24 @@ impl Workload {
         }
     }
 
+    pub(super) fn related_query(&self) -> Query {
+        let dice = self.dice();
+        Query::Related(match dice.within(0..=3) {
+            0 => Related::OnPage(dice.within(0..=3)),
+            1 if self.plan().shape.has_weight => Related::Heavier(dice.within(0..=3)),
+            _ => Related::PeersOf(self.ids()),
+        })
+    }
+
+    /// `batch` under a condition, or with a delete by a subquery.
+    pub(super) fn with_guard_or_subquery(&self, batch: Batch) -> Batch {
+        let (dice, id) = (self.dice(), self.ids()[0]);
+        match dice.chance(0.7) {
+            true => Batch { unless: Some((id, self.score())), ..batch },
+            false => Batch { delete_peers_of: Some(id), ..batch },
+        }
+    }
+
     fn shaped_query(&self) -> Shaped {
         let dice = self.dice();
         let (word, limit) = (dice.pick(&WORDS), dice.within(1..=6) as usize);
@@ -74,6 +93,7 @@ impl Workload {
         Options {
             text_search: dice.chance(0.85).then(|| dice.pick(&TextSearch::ALL)),
             is_stamp_unfilterable: dice.chance(0.2),
+            has_path: self.plan().shape.has_metadata && dice.chance(0.7),
         }
     }
 

@@ -35,7 +35,7 @@ async fn store_one_key(client: &Client) -> (usize, usize, impl Sized) {
 }
 
 /// Takes a backup on the machine of `node`.
-async fn back_up(client: &Client, node: usize) -> (Archive, Vec<(Name, Line)>) {
+pub(super) async fn back_up(client: &Client, node: usize) -> (Archive, Vec<(Name, Line)>) {
     let (world, host) = (&client.fleet.world, client.fleet.computer(node).unwrap().host());
     let (bucket, transfers) = (&world.bucket(node, &host), &Transfers::new(host.clone(), 4 << 20));
     let archive =
@@ -55,7 +55,11 @@ pub(super) async fn back_up_and_restore(client: &Client, node: usize) -> Answer 
 }
 
 /// Under the name "restored".
-async fn restore(client: &Client, node: usize, (archive, lines): (Archive, Vec<(Name, Line)>)) {
+pub(super) async fn restore(
+    client: &Client,
+    node: usize,
+    (archive, lines): (Archive, Vec<(Name, Line)>),
+) {
     let world = &client.fleet.world;
     assert!(lines.iter().all(|(_, line)| !line.is_unsettled));
     let (archive, transport) = (&archive, &*world.transport(node));

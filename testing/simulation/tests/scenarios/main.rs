@@ -39,6 +39,7 @@ mod many_names;
 mod marooned;
 
 mod lookups;
+mod metadata;
 mod models;
 mod moves;
 mod old_rosters;

@@ -5,13 +5,13 @@ use freshet_simulation::dead_cache_files;
 
 use super::*;
 
-const NODES: usize = 4;
-const ROWS: u64 = 120;
+pub(super) const NODES: usize = 4;
+pub(super) const ROWS: u64 = 120;
 /// Longer than merging takes, and than a new segment is kept off the disk.
 const UNTIL_SETTLED: Duration = ms(60_000);
 
 /// Indexers have so little memory that the rows stay in many segments.
-fn with_small_nodes(plan: &mut Plan) {
+pub(super) fn with_small_nodes(plan: &mut Plan) {
     (plan.nodes, plan.indexer_memory_bytes) = (NODES, 32 << 10);
     (plan.settings.part_limit_bytes, plan.settings.purge_within) = (24 << 10, ms(60_000));
     plan.weather = Weather::fair(5..=20);
@@ -39,7 +39,7 @@ async fn read_for(client: &Client, time: Duration) {
 }
 
 /// Gives the owner, and another holder.
-async fn create_spread(client: &Client) -> (usize, usize) {
+pub(super) async fn create_spread(client: &Client) -> (usize, usize) {
     for first in (0..ROWS).step_by(10) {
         client.perform(NAME, upsert(client, first..first + 10, 0)).await;
         client.await_index(NAME).await;
@@ -51,7 +51,7 @@ async fn create_spread(client: &Client) -> (usize, usize) {
     (owner, (owner + 1) % NODES)
 }
 
-fn segment_reads(client: &Client) -> usize {
+pub(super) fn segment_reads(client: &Client) -> usize {
     let requests = client.fleet.world.storage.take_requests();
     requests.iter().filter(|it| it.verb == Verb::Get && it.key.contains("/segments/")).count()
 }

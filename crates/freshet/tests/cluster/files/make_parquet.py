@@ -62,3 +62,13 @@ for name, frame in {
     "periods": pd.DataFrame({"id": [1], "month": [pd.Period("2024-01")]}),
 }.items():
     frame.to_parquet(pathlib.Path(__file__).with_name(f"{name}.parquet"))
+
+nested = {
+    "id": [1, 2],
+    "source": [{"page": 4, "title": None, "inner": {"tags": ["a"]}}, None],
+    "parties": [[{"name": "Ann"}, {"name": "Bo"}], None],
+    "counts": pa.array([[("a", 1), ("b", 2)], None], pa.map_(pa.string(), pa.int64())),
+    "box": [[[0.5, 1.0], []], None],
+    "text": ['{"a": [1]}', None],
+}
+pq.write_table(pa.table(nested), pathlib.Path(__file__).with_name("nested.parquet"), store_schema=False)

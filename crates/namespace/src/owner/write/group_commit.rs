@@ -12,6 +12,7 @@ use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Instant, Share};
 use freshet_model::{Error, Schema, WriteOutcome};
 use freshet_storage::errors::unavailable;
+use freshet_storage::features::FORMAT_8;
 use freshet_storage::position::Position;
 use freshet_storage::receipts::{Refusal, RequestHash, listed_id_bytes};
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
@@ -370,6 +371,12 @@ impl GroupCommit {
             bound_again.as_ref().map(|bound| bound.batch.clone())
         };
         let Some(batch) = batch else { return Ok(Prepared::Unchanged(request.empty_outcome())) };
+        if !tenure.context.cluster.view().roster.is_on(FORMAT_8)
+            && let Some(what) = request.use_of_format_8(&batch.schema)
+        {
+            let command = format!("freshet features --enable {}", FORMAT_8.name);
+            return Err(Error::Invalid(format!("{what} needs the operator to run `{command}`")));
+        }
         let is_ambiguous = *verdict != Verdict::Apply;
         let keeps_schema = sequencer.has_schema(Some(&batch.schema));
         if !keeps_schema {

@@ -40,6 +40,9 @@ pub(super) struct Tested {
     pub for_unpatched: Mutex<TestedRows>,
     pub for_undecidable_delete: Mutex<TestedRows>,
     pub for_undecidable_patch: Mutex<TestedRows>,
+    /// These two have one for each, in order.
+    pub for_guards: Mutex<Vec<TestedRows>>,
+    pub for_subqueries: Mutex<Vec<TestedRows>>,
 }
 
 /// The writes to one namespace that read rows, from their arrival until they are sequenced.

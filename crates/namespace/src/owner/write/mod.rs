@@ -20,6 +20,7 @@ mod replacement;
 mod resolve;
 mod sequencer;
 mod store;
+mod subqueries;
 mod unlogged;
 mod writer;
 

@@ -10,8 +10,8 @@ use freshet_governor::{Governor, Pool, Reservation, Tenant, hold, spend, within}
 use freshet_host::{Lane, Share};
 use freshet_model::request::{check_row_arrays, check_row_text};
 use freshet_model::{
-    Affected, Batch, Condition, Document, Error, Filter, Id, Patch, ScalarType, Selection,
-    WriteOutcome, too_close_to_tell,
+    Affected, Batch, Condition, Derivations, Document, Error, Filter, Guard, Id, Patch, ScalarType,
+    Schema, Selection, WriteOutcome, too_close_to_tell,
 };
 use freshet_search::{IdLookups, Snapshot, TestedRows};
 use freshet_storage::errors::{unavailable, unreadable};
@@ -20,6 +20,7 @@ use freshet_storage::paths;
 use parking_lot::Mutex;
 
 use super::lookups::{Fetched, Tested};
+use super::subqueries::Filters;
 use crate::loader::Loader;
 use crate::owner::backlog::{too_large, too_large_to_fold};
 use crate::owner::tenure::Tenure;
@@ -51,13 +52,20 @@ pub(super) struct Sequenced {
     pub pending: Vec<Arc<Writes>>,
 }
 
+impl Sequenced {
+    /// The derived attributes that these documents may lack, under the `schema` of the next batch.
+    pub fn lacking<'a>(&self, schema: &'a Schema) -> Derivations<'a> {
+        schema.derivations(self.committed.as_ref().map_or(0, |it| it.schema().attributes.len()))
+    }
+}
+
 pub(super) struct Resolved {
     pub writes: Writes,
     pub outcome: WriteOutcome,
 }
 
 /// Why a batch was not resolved.
-enum Unresolved {
+pub(super) enum Unresolved {
     Read(ReadError),
     Refused(Error),
 }
@@ -68,10 +76,17 @@ impl From<ReadError> for Unresolved {
     }
 }
 
+impl From<Error> for Unresolved {
+    fn from(error: Error) -> Self {
+        Self::Refused(error)
+    }
+}
+
 /// Whether the batch's effect depends on the stored documents.
 pub(super) fn reads_documents(batch: &Batch) -> bool {
     batch.delete_by_filter.is_some()
         || batch.patch_by_filter.is_some()
+        || !batch.guards.is_empty()
         || !batch.patches.is_empty()
         || batch.upsert_condition.is_some()
         || batch.delete_condition.is_some()
@@ -162,6 +177,7 @@ impl Resolution {
         self.blocks_memory = fetched.map(|fetched| fetched.memory.clone());
         let Batch { upserts, patches, deletes, .. } = &*self.batch;
         let is_small = upserts.len() + patches.len() + deletes.len() <= INLINE_ROWS
+            && self.batch.guards.is_empty()
             && self.batch.delete_by_filter.is_none()
             && self.batch.patch_by_filter.is_none();
         let inline = || within(INLINE_TIME, INLINE_BYTES, || self.resolve(&reader));
@@ -218,6 +234,7 @@ impl Resolution {
         let mut resolver = Resolver {
             batch: &self.batch,
             before: &self.before,
+            lacking: self.before.lacking(&self.batch.schema),
             reader,
             writes: Writes::new(),
             written_bytes: 0,
@@ -252,6 +269,7 @@ impl Resolution {
 struct Resolver<'a> {
     batch: &'a Batch,
     before: &'a Sequenced,
+    lacking: Derivations<'a>,
     reader: &'a Reader,
     /// The batch's own effect so far, which its later steps see.
     writes: Writes,
@@ -272,7 +290,10 @@ enum Kind {
 
 impl Resolver<'_> {
     fn by_filter(&mut self, tested: &Tested) -> Result<(), Unresolved> {
-        if let Some(selection) = &self.batch.delete_by_filter {
+        let Filters { guards, deleting, patching, had_subqueries } =
+            Filters::of(self.batch, self.before, &mut tested.for_subqueries.lock(), self.reader)?;
+        self.check_guards(&guards, &mut tested.for_guards.lock())?;
+        if let Some(selection) = &deleting {
             self.check_is_decidable(selection, &tested.for_undecidable_delete)?;
             for id in self.select(selection, &tested.for_delete, "delete_by_filter")? {
                 if !self.fits(selection, backlog_bytes(&id, None)) {
@@ -281,7 +302,7 @@ impl Resolver<'_> {
                 self.write(Kind::Delete, id, None)?;
             }
         }
-        if let Some((selection, patch)) = &self.batch.patch_by_filter {
+        if let (Some(selection), Some((_, patch))) = (&patching, &self.batch.patch_by_filter) {
             self.check_is_decidable(selection, &tested.for_undecidable_patch)?;
             self.patch_by_filter(selection, patch, tested)?;
         }
@@ -291,6 +312,25 @@ impl Resolver<'_> {
             let problem = "this write would have to be repeated, and its patches could change what \
                            its filters match meanwhile: send each of its operations by itself";
             return Err(Unresolved::Refused(Error::Invalid(problem.into())));
+        }
+        if self.outcome.rows_remaining && had_subqueries {
+            let problem = "this write would have to be repeated, and could change what its `$select` \
+                           finds meanwhile: query for those values, and list them in its filter";
+            return Err(Unresolved::Refused(Error::Invalid(problem.into())));
+        }
+        Ok(())
+    }
+
+    fn check_guards(
+        &self,
+        guards: &[Guard],
+        tested: &mut Vec<TestedRows>,
+    ) -> Result<(), Unresolved> {
+        tested.resize_with(guards.len(), TestedRows::default);
+        for (Guard { filter, refusal }, tested) in guards.iter().zip(tested) {
+            if !self.matching_ids(filter, 0, tested)?.is_empty() {
+                return Err(refusal.clone().into());
+            }
         }
         Ok(())
     }
@@ -467,6 +507,7 @@ impl Resolver<'_> {
                 hold(newer.as_ref().map_or(0, Document::resident_bytes));
                 document.clone_from(newer);
             }
+            document.iter_mut().for_each(|document| self.lacking.complete(document));
         }
         Ok(documents)
     }
@@ -477,7 +518,7 @@ impl Resolver<'_> {
         tested: &Mutex<TestedRows>,
     ) -> Result<(), Unresolved> {
         let Some(filter) = &selection.undecidable else { return Ok(()) };
-        match self.matching_ids(filter, 0, tested)?.is_empty() {
+        match self.matching_ids(filter, 0, &mut tested.lock())?.is_empty() {
             true => Ok(()),
             false => Err(Unresolved::Refused(too_close_to_tell())),
         }
@@ -488,7 +529,7 @@ impl Resolver<'_> {
         &self,
         filter: &Filter,
         most_rows: usize,
-        tested: &Mutex<TestedRows>,
+        tested: &mut TestedRows,
     ) -> Result<Vec<Id>, ReadError> {
         let mut ids = Vec::new();
         if let Some(snapshot) = &self.before.committed {
@@ -501,13 +542,15 @@ impl Resolver<'_> {
             )?;
             let superseded: usize = self.layers().map(Writes::len).sum();
             let limit = most_rows + superseded + 1;
-            ids = snapshot.matching_ids(filter, limit, &mut tested.lock(), self.reader)?;
+            ids = snapshot.matching_ids(filter, limit, tested, self.reader)?;
             ids.retain(|id| self.uncommitted(id).is_none());
         }
         let newest =
             self.layers().flat_map(Writes::keys).filter_map(|id| self.uncommitted(id)?.as_ref());
         ids.extend(
-            newest.filter(|document| filter.matches(document)).map(|document| document.id.clone()),
+            newest
+                .filter(|document| filter.matches(&self.lacking.completed(document)))
+                .map(|document| document.id.clone()),
         );
         ids.sort_unstable();
         ids.dedup();
@@ -531,7 +574,7 @@ impl Resolver<'_> {
         };
         let most_rows = (room_bytes / MIN_DELETE_BYTES).min(rows_in_memory).max(1) as usize;
         let most_rows = most_rows.min(*row_limit);
-        let mut ids = self.matching_ids(filter, most_rows, tested)?;
+        let mut ids = self.matching_ids(filter, most_rows, &mut tested.lock())?;
         if ids.len() > most_rows {
             if !allow_partial && ids.len() <= *row_limit {
                 let bytes = ids.len() as u64 * MIN_DELETE_BYTES;

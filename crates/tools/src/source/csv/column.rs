@@ -1,6 +1,6 @@
 //! What the first pass finds of a column, and the type that follows from it.
 //!
-//! An attribute's type never changes. So a column that is text only because of a few of its cells, or
+//! An attribute's type can hardly change. So a column that is text only because of a few of its cells, or
 //! because of how its numbers are written, stops the import until the user says what it is.
 
 use anyhow::{Result, bail};

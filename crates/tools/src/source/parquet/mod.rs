@@ -4,6 +4,7 @@
 //! refused whole.
 
 mod durations;
+mod nested;
 mod pages;
 mod pandas;
 mod vectors;
@@ -26,8 +27,8 @@ use serde_json::{Number, Value, json};
 use self::pages::WithoutEmptyPages;
 use self::vectors::{NOT_ONLY_NUMBERS, VectorColumn};
 use super::record::{
-    Declarations, Reader, Record, Source, check_columns, encode_vector, is_vector, nested_column,
-    reading, significant_digits, vector_declaration,
+    Declarations, Reader, Record, Source, check_columns, encode_vector, is_vector, reading,
+    significant_digits, vector_declaration,
 };
 
 const DAY_MS: i64 = 86_400_000;
@@ -176,14 +177,12 @@ fn project(
             continue;
         }
         let is_plain = field.get_basic_info().converted_type() == ConvertedType::NONE;
-        if !field.is_group() || !is_plain || is_repeated(field) {
+        if !field.is_group() || !is_plain || is_repeated(field) || !options.flattens {
             columns.push(Column::of(name, field, &options.declared));
             kept.push(field.clone());
-        } else if options.flattens {
+        } else {
             let inner = project(field, &format!("{name}."), options, names, columns)?;
             kept.extend((!inner.get_fields().is_empty()).then(|| inner.into()));
-        } else {
-            columns.push(Err(nested_column(&name)));
         }
     }
     let (info, builder) = (group.get_basic_info(), Type::group_type_builder(group.name()));
@@ -217,6 +216,8 @@ impl Column {
             lists += usize::from(is_repeated(leaf));
         }
         let element = (leaf.is_primitive() && lists <= 1).then(|| element_type(leaf)).flatten();
+        let is_nested = leaf.is_group() || lists > 1;
+        let element = element.or((is_nested && nested::is_readable(field)).then_some("json"));
         if element.is_none()
             && leaf.get_basic_info().logical_type_ref() != Some(&LogicalType::Unknown)
         {
@@ -225,10 +226,18 @@ impl Column {
         let is_cut = leaf.is_primitive() && leaf.get_physical_type() == Physical::INT96;
         let wanted = declared.get(&name).and_then(|declaration| declaration["type"].as_str());
         let wanted = wanted.map(|it| it.trim_start_matches("[]").into());
-        Ok(Self { name, element, array: lists == 1, is_cut, wanted })
+        Ok(Self { name, element, array: lists == 1 && !is_nested, is_cut, wanted })
     }
 
     fn convert(&self, field: &Field, is_vector: bool, is_lossy: bool) -> Result<Box<RawValue>> {
+        match field {
+            _ if self.element == Some("json") => return nested::to_json(field, self, is_lossy),
+            Field::Str(text) if self.wanted.as_deref() == Some("json") => {
+                return RawValue::from_string(text.clone())
+                    .context("it is declared `json`, but its text is none");
+            }
+            _ => {}
+        }
         // The library wraps a list of the older, two-level layout in a second one.
         if let Field::ListInternal(outer) = field
             && let [list @ Field::ListInternal(_)] = outer.elements()
