@@ -15,7 +15,7 @@ UUID = "0B1E5C7A-0000-4000-8000-00000000ABCD"
     "schema, ids, wrong",
     [
         ({}, [0, 255, 256, 2**53 + 1, 2**63, 2**64 - 1], ["1", -1, 2**64, 1.5, None, True]),
-        ({}, ["\0", "10", "9", "Z", "a", "a\0", "é" * 32, "\uffff", "😀"], [1, "", "é" * 32 + "a"]),
+        ({}, ["\0", "10", "9", "Z", "a", "a\0", "é" * 32, "\uffff", "😀"], [1, "", "é" * 256 + "a"]),
         ({"id": "uuid"}, [str(uuid.UUID(int=n)) for n in (0, 255, 2**64, 2**128 - 1)], [1, "a"]),
     ],
     ids=["uint", "string", "uuid"],
@@ -73,7 +73,7 @@ def test_types_are_inferred_from_the_first_value(namespace):
     assert namespace.ids(filters=["late", "Eq", None]) == [1, 2]
     assert namespace.ids(filters=["list", "NotContains", "a"]) == [1, 2]
     assert namespace.ids(rank_by=["late", "desc"]) == [3, 1, 2]
-    for bad in [{"n": 1.5}, {"n": 2**63}, {"late": 1}, {"list": "a"}, {"list": ["a", None]}, {"o": {}}]:
+    for bad in [{"n": "1"}, {"n": 2**63}, {"late": 1}, {"list": "a"}, {"list": ["a", None]}, {"late": {}}]:
         namespace.try_write(upsert_rows=[{"id": 4, **bad}]).refused(saying=next(iter(bad)))
 
 
@@ -148,7 +148,7 @@ def test_filterable_changes_with_effect_at_once(namespace):
     namespace.write(schema={"n": {"type": "int", "filterable": False}, "new": "datetime"})
     namespace.try_query(top_k=1, filters=["n", "Eq", 0]).refused()
     assert namespace.count(filters=["new", "Eq", None]) == 300
-    send("POST", f"{namespace.v1}/schema", {"n": "float"}).refused()
+    send("POST", f"{namespace.v1}/schema", {"n": "uint"}).refused()
 
 
 def test_the_largest_supported_sizes(namespace):

@@ -4,7 +4,7 @@
 //! `FRESHET_FUZZ_CASES` and `FRESHET_FUZZ_SEED` make the run longer or different.
 
 use freshet_api::{parse_recall, parse_schema_update};
-use freshet_model::{Batch, Document, Error, Name, Output, Query, Ranking};
+use freshet_model::{AttributeId, Batch, Document, Error, Name, Output, Query, Ranking, Source};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -124,7 +124,10 @@ fn check_batch(batch: Batch, before: &Namespace) {
         assert_eq!((old.id, &old.vectors), (schema.id, &schema.vectors));
         for (index, old) in old.attributes.iter().enumerate() {
             let new = &schema.attributes[index];
-            assert_eq!((&old.name, old.value_type()), (&new.name, new.value_type()));
+            assert_eq!(old.value_type(), new.value_type());
+            let source = Some(Source::Widened(AttributeId(index as u16)));
+            let widened = schema.attributes.iter().find(|it| it.source == source);
+            assert_eq!(old.name, widened.unwrap_or(new).name);
         }
     }
     let after = Namespace { schema: Some(batch.schema), documents: batch.upserts };

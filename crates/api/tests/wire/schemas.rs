@@ -105,7 +105,8 @@ fn a_schema_update_needs_its_namespace() {
 #[test]
 fn bad_declarations_are_refused() {
     let table = r#"
-        400 | type of `year` from int to float | "year": "float"
+        400 | type of `year` from int to uint | "year": "uint"
+        400 | type of `score` from float to int | "score": "int"
         400 | type of `id` | "id": "string"
         400 | uint, string or uuid | "id": "int"
         400 | `id` is always filterable | "id": {"filterable": false}

@@ -66,9 +66,9 @@ fn a_value_that_does_not_fit_its_type_is_refused() {
         400 | `a` has type []int | []int 1
         400 | `a` has type []int | []int [1, null]
         400 | `a` has type []string | []string ["a", 1]
-        400 | `a` cannot be or hold an object | string {"b": 1}
-        400 | `a` cannot be or hold an object | []string [{}]
-        400 | array of arrays | []int [[1]]
+        400 | `a` has type string | string {"b": 1}
+        400 | `a` has type []string | []string [{}]
+        400 | `a` has type []int | []int [[1]]
         400 | not valid Unicode | string "\ud800""#;
     assert_refusals(table, |input| {
         let (type_name, value) = input.split_once(' ').unwrap();

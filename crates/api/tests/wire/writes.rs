@@ -103,7 +103,6 @@ fn a_bad_write_is_refused_with_the_field_named() {
         400 | an id must be | {"deletes": [""]}
         400 | an id must be | {"deletes": [null]}
         400 | an id must be | {"deletes": [18446744073709551616]}
-        400 | an id must be | {"deletes": ["ééééééééééééééééééééééééééééééééa"]}
         400 | id type is uint | {"deletes": ["1"]}
         400 | duplicate id 1 | {"deletes": [1, 2, 1]}
         400 | duplicate id 1 | {"deletes": [1], "patch_columns": {"id": [1]}}
@@ -129,6 +128,8 @@ fn a_bad_write_is_refused_with_the_field_named() {
         400 | cannot be changed | {"deletes": [1], "sharding": {"num_shards": 2}}"#;
     let library = Namespace::with(LIBRARY);
     assert_refusals(table, |body| library.bind(body));
+    let long_id = format!(r#"400 | an id must be | {{"deletes": ["{}a"]}}"#, "é".repeat(256));
+    assert_refusals(&long_id, |body| library.bind(body));
 }
 
 #[test]

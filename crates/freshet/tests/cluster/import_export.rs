@@ -213,7 +213,7 @@ async fn parquet_columns_keep_their_types() {
         "import typed {} --id-column key --metric cosine_distance",
         save(&folder, "a.parquet", &bytes)
     );
-    tool(&cluster, &line).await.failed("`nested`");
+    tool(&cluster, &line).await.failed("`score`");
     let line = format!("{line} --drop-column nested --lossy");
     tool(&cluster, &line).await.ok();
     let (schema, rows) = exported(&cluster, "typed").await;

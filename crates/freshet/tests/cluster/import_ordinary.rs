@@ -50,7 +50,7 @@ const REFUSED: &str = r#"
     csv   | --metric cosine_distance --vector-column nope | id,vector¶1,[0.5]¶ | `nope`
     jsonl | --metric cosine_distance | {"id":1,"a":"[0.5]"}         | --vector-column
     jsonl | --metric cosine_distance | {"id":1,"a":[0.5],"b":[0.5]} | any of `a`, `b`
-    jsonl |                          | {"id":1,"a":{"b":1}}         | --flatten
+    jsonl | --drop-column a.b        | {"id":1,"a":{"b":1}}         | --flatten
     jsonl | --schema {"a":"datetime"} | {"id":1,"a":1709251200000}  | milliseconds
     json  |                          | [{"id":1}                    | ends before its array"#;
 
