@@ -67,6 +67,8 @@ The testers and reviewers that these pages mention were language models.
 - [Backups](backups.md)
 - [Customer-managed keys](customer-keys.md)
 - [A lease on a customer's key](key-leases.md)
+- [Ordinary metadata: JSON, and integers that widen](ordinary-metadata.md)
+- [Documents: guards and subqueries](documents.md)
 
 ## Vector search and recall
 
