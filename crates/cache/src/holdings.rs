@@ -157,6 +157,13 @@ impl Holdings {
         parts.map(CachedPart::bytes).fold(0, u64::saturating_add)
     }
 
+    /// The size of that part of the segments that are being prepared, where that is only on disk.
+    pub(crate) fn unpublished_bytes_off_memory(&self, part: Part) -> u64 {
+        let new = self.segments.values().filter(|it| it.is_unpublished());
+        let parts = new.map(|it| it.part(part)).filter(|it| it.tier() == Tier::Disk);
+        parts.map(CachedPart::bytes).fold(0, u64::saturating_add)
+    }
+
     pub(crate) fn note_uses(&mut self, queries: u64, writes: u64) {
         self.heat.0 += queries as f64 + writes as f64;
         for Place { rent, .. } in [&mut self.memory, &mut self.disk] {

@@ -66,8 +66,10 @@ impl Keeper {
     pub(crate) fn pass(&mut self, entries: &[Arc<Entry>], is_disk_known: bool) -> Load {
         let (tiers, now) = (&*self.tiers, self.tiers.host.now());
         let decay = Heat::decay(now - std::mem::replace(&mut self.last_pass, now));
-        let (for_memory, for_disk): (Vec<_>, Vec<_>) =
-            entries.iter().map(|entry| survey(entry, decay, now)).unzip();
+        let mut for_new_segments = Vec::new();
+        let (mut for_memory, for_disk): (Vec<_>, Vec<_>) =
+            entries.iter().map(|entry| survey(entry, decay, now, &mut for_new_segments)).unzip();
+        for_memory.append(&mut for_new_segments);
         let memory_levels = allot(tiers.memory.resident.capacity_bytes(), &for_memory);
         let disk_levels = is_disk_known.then(|| {
             tiers.disk.update_capacity();
@@ -116,8 +118,13 @@ impl Keeper {
 }
 
 /// Frees a namespace's dead segments, brings its heat up to date, and describes it for the plans
-/// of memory and of the disk.
-fn survey(entry: &Entry, decay: f64, now: Instant) -> (Candidate, Candidate) {
+/// of memory and of the disk. It adds a claim for any new segments that lack room in memory.
+fn survey(
+    entry: &Entry,
+    decay: f64,
+    now: Instant,
+    claims: &mut Vec<Candidate>,
+) -> (Candidate, Candidate) {
     let mut dead = Vec::new();
     let mut holdings = entry.holdings_mut();
     // A busy namespace that has moved to another node must soon make way for those that stayed.
@@ -149,6 +156,8 @@ fn survey(entry: &Entry, decay: f64, now: Instant) -> (Candidate, Candidate) {
     };
     let mut candidates = (candidate(holdings.memory), candidate(holdings.disk));
     candidates.0.is_index_on_disk = holdings.disk.level.includes(Part::Index);
+    claims
+        .extend(candidates.0.for_new_segments(|part| holdings.unpublished_bytes_off_memory(part)));
     if let Some(Standby { level, heat, .. }) = holdings.standby {
         (candidates.1.standby, candidates.1.heat) = (Some(level), heat);
     }

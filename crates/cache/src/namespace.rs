@@ -161,12 +161,18 @@ impl NamespaceCache {
             holdings.note_uses(0, 1);
             holdings.describe(segment).young_until = host.now() + YOUTH;
         }
-        let filled = try_join_all(start_fills(&self.0, Occasion::Requested, Some(segment.id)));
+        let filled = async {
+            // Codes that found no room in memory may have been given some while the rows came.
+            for _ in 0..2 {
+                try_join_all(start_fills(&self.0, Occasion::Requested, Some(segment.id))).await?;
+            }
+            Ok(())
+        };
         let bytes =
             Part::ALL.iter().map(|&it| length(&segment.range(it))).fold(0, u64::saturating_add);
         let limit =
             MIN_PREPARING_TIME + Duration::from_secs(bytes / MIN_PREPARING_BYTES_PER_SECOND);
-        host.timeout(limit + spare_time, filled).await.map_or(Ok(()), |filled| filled.map(drop))
+        host.timeout(limit + spare_time, filled).await.unwrap_or(Ok(()))
     }
 
     /// Says that queries are expected: counts as just enough of them to pay for all the segments.

@@ -37,6 +37,11 @@ const DETAIL_WEIGHT: f64 = 32.0;
 /// blocks that most queries read. So nearly all detail comes first.
 const INDEX_BESIDE_DETAIL_WEIGHT: f64 = 3.0;
 
+/// A query that lacks its codes reads them all, and one that lacks its sieve scores them all. So from these sizes on,
+/// what they save grows as they do, and a large namespace ranks by its queries alone.
+const SCANNED_CODE_BYTES: u64 = 16 << 20;
+const SCANNED_DETAIL_BYTES: u64 = 64 << 20;
+
 /// Uses count for half as much after this long.
 const HALF_LIFE: Duration = Duration::from_secs(120);
 /// A namespace is idle below this heat, which one query leaves behind for a quarter of an hour.
@@ -164,6 +169,17 @@ enum Class {
 }
 
 impl Candidate {
+    /// A claim for the codes and the detail of the namespace's new segments, as far as it has a place for those.
+    /// It only makes room, and only at the cost of what is worth much less.
+    pub(crate) fn for_new_segments(&self, lacking_bytes: impl Fn(Part) -> u64) -> Option<Self> {
+        let is_claimed = |part| part <= Part::Detail && self.place.level.includes(part);
+        let bytes = Part::ALL.map(|part| if is_claimed(part) { lacking_bytes(part) } else { 0 });
+        // Their download is under way already. One query never pays for rows.
+        let rent = Rent { queries: 1, writes: 0, requests: u64::MAX };
+        let place = Place { level: Level::Nothing, rent };
+        bytes.iter().any(|bytes| *bytes > 0).then_some(Self { place, bytes, ..*self })
+    }
+
     fn class(&self) -> Class {
         match self.standby {
             Some(_) => Class::Standby,
@@ -194,7 +210,12 @@ impl Candidate {
             Part::Rows => (1.0, part),
         };
         let bonus = if self.place.level.includes(part) { INCUMBENT_WEIGHT } else { 1.0 };
-        self.heat.0 * weight * bonus / self.bytes_up_to(last).max(1) as f64
+        let most_bytes = match last {
+            Part::Codes => SCANNED_CODE_BYTES,
+            Part::Detail => SCANNED_DETAIL_BYTES,
+            Part::Index | Part::Rows => u64::MAX,
+        };
+        self.heat.0 * weight * bonus / self.bytes_up_to(last).clamp(1, most_bytes) as f64
     }
 
     fn may_have(&self, part: Part) -> bool {
@@ -322,6 +343,17 @@ mod tests {
         let candidates = [(10.0, Level::Codes), (40.0, Index)]
             .map(|(heat, level)| Candidate { bytes, ..busy(heat, level) });
         assert_eq!(allot(GIB * 22 / 100, &candidates), [Level::Detail; 2]);
+    }
+
+    #[test]
+    fn a_large_namespace_has_its_codes_and_detail_before_small_ones_that_are_less_busy() {
+        let sized = |share: u64, heat| Candidate {
+            bytes: [11, 17, 48, 420].map(|it| it * share * GIB / 1000),
+            ..busy(heat, Nothing)
+        };
+        let candidates = [&[sized(20, 100.0)][..], &[sized(2, 20.0); 12]].concat();
+        let levels = allot(GIB, &candidates);
+        assert_eq!((levels[0], levels[12]), (Level::Detail, Level::Codes));
     }
 
     #[test]

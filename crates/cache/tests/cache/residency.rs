@@ -171,6 +171,35 @@ async fn a_merge_that_does_not_fit_beside_its_input_follows_it_and_evicts_nobody
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_codes_of_a_busy_namespaces_merge_are_in_memory_before_it_is_published() {
+    let machine = Machine::new(1024 * MIB);
+    let cache = machine.start(16 * MIB).await;
+    // Each has 4 MB of codes, so that memory holds three and no fourth.
+    let plant =
+        async |name, id| Segment::typical(&machine.store, name, id, 100).await.with_codes(400);
+    let all = [plant("busy", 1).await, plant("quiet", 2).await, plant("quieter", 3).await];
+    for segment in &all {
+        segment.warm(&cache).await;
+    }
+    let (busy, output) = (cache.namespace(&all[0].namespace), plant("busy", 4).await);
+    (0..1000).for_each(|_| busy.note_query());
+    machine.wait(1000).await;
+    let has_codes = |it: &Segment| {
+        let reader = cache.namespace(&it.namespace).reader();
+        reader.tier(it.place.id, it.place.codes.start) == freshet_format::Tier::Memory
+    };
+    assert!(all.iter().all(has_codes));
+    output.hold(&cache);
+    busy.prepare(&output.place).await.unwrap();
+    assert!(has_codes(&output) && has_codes(&all[0]), "its queries never lack theirs");
+
+    output.open(&cache);
+    all[1..].iter().for_each(|it| cache.namespace(&it.namespace).note_query());
+    machine.wait(2000).await;
+    assert!(all[1..].iter().chain([&output]).all(has_codes), "the room is given back");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_segment_needs_no_bucket_and_reaches_the_disk_only_if_it_lasts() {
     let machine = Machine::new(1024 * MIB);
     let cache = machine.start(64 * MIB).await;
