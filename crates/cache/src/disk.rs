@@ -5,7 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -21,6 +21,9 @@ use crate::space::{Reservation, Space};
 /// The bucket would have answered several times over.
 const MAX_READ_TIME: Duration = Duration::from_secs(1);
 const MAX_WRITE_TIME: Duration = Duration::from_secs(20);
+/// A drive is prompt while reads in place take less than this, on average over about so many batches.
+const PROMPT_WAIT: Duration = Duration::from_millis(1);
+const AVERAGED_WAITS: u64 = 8;
 /// How long a disk that failed a read is not read. Each new try holds up a second's queries.
 const READ_BACK_OFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 /// After a failed write the back-off doubles, since each attempt costs a download.
@@ -69,6 +72,8 @@ pub(crate) struct DiskTier {
     health: Mutex<Health>,
     /// The threads that are reading in place.
     waiting: AtomicUsize,
+    /// How long they have lately taken. Concurrent threads may lose a sample.
+    wait_micros: AtomicU64,
 }
 
 struct Health {
@@ -106,6 +111,7 @@ impl DiskTier {
             space: Space::new(0),
             health: Mutex::new(health),
             waiting: AtomicUsize::new(0),
+            wait_micros: AtomicU64::new(0),
         }
     }
 
@@ -160,6 +166,16 @@ impl DiskTier {
         self.disk.as_ref().is_some_and(|disk| disk.can_read_in_place())
     }
 
+    pub(crate) fn is_prompt(&self) -> bool {
+        Duration::from_micros(self.wait_micros.load(Ordering::Relaxed)) < PROMPT_WAIT
+    }
+
+    fn note_wait(&self, wait: Duration) {
+        let earlier = self.wait_micros.load(Ordering::Relaxed) * (AVERAGED_WAITS - 1);
+        let average = (earlier + wait.as_micros() as u64) / AVERAGED_WAITS;
+        self.wait_micros.store(average, Ordering::Relaxed);
+    }
+
     /// As [`Disk::read_in_place`], unless `max_waiting` threads are in there already.
     pub(crate) fn read_in_place(
         &self,
@@ -168,8 +184,14 @@ impl DiskTier {
     ) -> Option<Vec<Option<Accepted>>> {
         let disk = self.disk.as_ref().filter(|_| self.is_readable())?;
         let others = self.waiting.fetch_add(1, Ordering::Relaxed);
+        let began = self.host.now();
         let found = if others < max_waiting { disk.read_in_place(reads) } else { None };
         self.waiting.fetch_sub(1, Ordering::Relaxed);
+        // That it declined at once says nothing of the drive.
+        let wait = self.host.now() - began;
+        if found.is_some() || wait > PROMPT_WAIT {
+            self.note_wait(wait);
+        }
         found.filter(|found| found.len() == reads.len())
     }
 

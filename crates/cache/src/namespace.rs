@@ -244,6 +244,11 @@ impl NamespaceCache {
         self.0.view().has_parts_only_on_disk && self.0.tiers.disk.can_read_in_place()
     }
 
+    /// Whether a query's reads are likely to take under a millisecond.
+    pub fn is_read_promptly(&self) -> bool {
+        !self.lacks_rows() && self.0.tiers.disk.is_prompt()
+    }
+
     /// As `fetch`, but on this thread, which blocks for some milliseconds at most. It gives `None`
     /// unless all is cached, the drive has room at once, and fewer than `max_waiting` threads are
     /// doing the same.

@@ -154,9 +154,10 @@ impl<'a> Loader<'a> {
             && self.cache.is_read_in_place()
         {
             let step = reading_in_place(self.cache.clone(), self.max_waiting(), step);
-            // The threads that serve connections must never wait for the drive.
-            let lane = if lane == Lane::Brief { Lane::Medium } else { lane };
-            let lane = if self.cache.lacks_rows() { Lane::Query } else { lane };
+            // The threads that serve connections must never wait for the drive. Nor may the medium lane's wait
+            // long, since other searches wait for those rather than wake another.
+            let is_quick = lane != Lane::Query && self.cache.is_read_promptly();
+            let lane = if is_quick { Lane::Medium } else { Lane::Query };
             return Box::pin(self.run_with(self.reader(), Some(lane), step)).await;
         }
         // Listing what it lacks can take a search ten times its forecast, and a flood of those would fill the network threads.
