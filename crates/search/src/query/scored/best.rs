@@ -89,11 +89,6 @@ impl Best {
         }
     }
 
-    /// Whether it has had as many rows as are wanted.
-    pub fn is_full(&self) -> bool {
-        self.scores.len() >= self.count
-    }
-
     #[inline]
     pub fn could_take(&self, bound: f64) -> bool {
         bound > self.hopeless

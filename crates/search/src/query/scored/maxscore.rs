@@ -20,8 +20,6 @@ use crate::query::rows::Place;
 
 /// Looking a row up in a list costs about as much as walking past this many postings.
 const POSTINGS_PER_LOOKUP: u64 = 4;
-/// The rows that are searched first, in words of a bitmap.
-const FIRST_WORDS: usize = 8;
 /// Roughly what one leaf adds to the scoring of a row, or to the bounding of a window.
 const SCORED_LEAF_NANOS: u64 = 5;
 
@@ -135,17 +133,10 @@ impl<'a> MaxScore<'a> {
         for (words, start) in allowed.chunks(WINDOW_WORDS).zip(starts) {
             if !self.formula.is_bounded || best.could_take(0.0) {
                 bitmap::ones(words).try_for_each(|offset| self.offer(start + offset, best))?;
-                continue;
-            }
-            let mut done = 0;
-            while !bitmap::is_empty(&words[done..]) {
-                // Until there is a threshold no leaf is optional, so a few rows go first and set one.
-                let end = if best.is_full() { WINDOW_WORDS } else { FIRST_WORDS.max(4 * done) };
-                let next = done..end.min(words.len());
-                done = next.end;
-                scratch.window.rows = start..start + done as u32 * 64;
-                scratch.window.allowed.fill(0);
-                scratch.window.allowed[next.clone()].copy_from_slice(&words[next]);
+            } else if !bitmap::is_empty(words) {
+                scratch.window.rows = start..start + words.len() as u32 * 64;
+                scratch.window.allowed[..words.len()].copy_from_slice(words);
+                scratch.window.allowed[words.len()..].fill(0);
                 self.search_window(allowed.len() as u64 * 64, scratch, best)?;
             }
         }
