@@ -117,6 +117,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Reading rows one at a time](row-reads.md)
 - [Refinements: a second bit for long vectors](refinements.md)
 - [Beyond memory: what to keep, and what a query then costs](beyond-memory.md)
+- [Memory for what saves most, and rows measured where they land](rows-where-they-land.md)
 - [A node's memory when the data does not fit](memory.md)
 - [Cold opens](cold-opens.md)
 - [A visit to an idle namespace](idle-visits.md)
