@@ -44,6 +44,19 @@ impl Fields {
     }
 }
 
+/// `reply` after a `change` to its object `name`, if it has that.
+pub fn with_changed(reply: &[u8], name: &str, change: impl FnOnce(&mut Fields)) -> Vec<u8> {
+    let mut members =
+        serde_json::from_slice::<BTreeMap<&str, &RawValue>>(reply).unwrap_or_default();
+    let Some(Ok(mut fields)) = members.get(name).map(|raw| Fields::parse(name, raw)) else {
+        return reply.into();
+    };
+    change(&mut fields);
+    let changed = raw_json(&fields.0);
+    members.insert(name, &changed);
+    serde_json::to_vec(&members).expect("it is made of JSON")
+}
+
 pub fn raw_json(value: &impl serde::Serialize) -> Box<RawValue> {
     to_raw_value(value).expect("it is made of JSON")
 }

@@ -30,6 +30,7 @@ mod schema;
 mod score;
 mod status;
 mod text;
+mod token;
 mod write;
 
 pub use across::{QueryAcross, Selection, parse_query_across, render_error_in};
@@ -54,6 +55,9 @@ pub use reply_size::is_brief_reply;
 pub use rerank::Reranking;
 pub use schema::{UNKNOWN_TYPE, summarise as summarise_schema};
 pub use status::{retry_after, status};
+pub use token::{
+    Reach, TokenRequest, parse_token_request, render_token, with_filter, without_sizes,
+};
 pub use write::{
     Write, check_deletion, check_no_parameters, parse_background_copy, parse_schema_update,
     parse_write,

@@ -3,7 +3,6 @@
 //! That node puts vectors in the place of the texts, and asks for the rows that are to be reranked. So
 //! followers, holders of segments and the parts of a query across namespaces all get an ordinary query.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base64::Engine;
@@ -16,7 +15,7 @@ use serde_json::value::RawValue;
 use zerocopy::IntoBytes;
 
 use crate::embed::{Embed, MADE_VECTOR, is_embed};
-use crate::fields::{Fields, raw_json};
+use crate::fields::{Fields, raw_json, with_changed};
 use crate::json::{Elements, as_text, parse_part};
 use crate::rerank::Reranking;
 
@@ -127,20 +126,15 @@ impl ModelUsage {
 
     /// `reply` with this in its `performance`, if it has that. The whole request has taken `total`.
     pub fn added_to(self, reply: &[u8], total: Duration) -> Vec<u8> {
-        let members = serde_json::from_slice::<BTreeMap<&str, &RawValue>>(reply);
-        let mut members = members.unwrap_or_default();
-        let performance = members.get("performance").map(|raw| Fields::parse("", raw));
-        let Some(Ok(mut performance)) = performance else { return reply.into() };
-        performance.set("server_total_ms", &total.as_millis());
-        if let Some((time, tokens)) = self.embedding {
-            performance.set("embedding_ms", &time.as_millis());
-            performance.set("embedding_tokens", &tokens);
-        }
-        if let Some(time) = self.reranking {
-            performance.set("reranking_ms", &time.as_millis());
-        }
-        let performance = raw_json(&performance.0);
-        members.insert("performance", &performance);
-        serde_json::to_vec(&members).expect("it is made of JSON")
+        with_changed(reply, "performance", |performance| {
+            performance.set("server_total_ms", &total.as_millis());
+            if let Some((time, tokens)) = self.embedding {
+                performance.set("embedding_ms", &time.as_millis());
+                performance.set("embedding_tokens", &tokens);
+            }
+            if let Some(time) = self.reranking {
+                performance.set("reranking_ms", &time.as_millis());
+            }
+        })
     }
 }

@@ -10,6 +10,7 @@ use crate::deferral::Token;
 use crate::endpoint::{Endpoint, Operation};
 use crate::forward::Request;
 use crate::keys::{BilledKey, Grant, Tenant};
+use crate::reply::forbidden;
 use crate::{gzip, identity};
 
 pub(crate) struct Authorized {
@@ -39,7 +40,22 @@ impl Authorized {
     }
 
     /// What an owner needs to know of any request. [`Changes`](crate::changes::Changes) adds the rest.
+    /// It refuses a token's, so that no path can pass one on without its filter.
     pub(crate) fn describe(
+        &self,
+        id: u64,
+        target: (&Name, Operation),
+        head: &Head,
+        body: Bytes,
+    ) -> Result<Request, Error> {
+        match self.grant.claims {
+            None => self.describe_unfiltered(id, target, head, body),
+            Some(_) => Err(forbidden()),
+        }
+    }
+
+    /// The same, for a caller that [joins](crate::filtered) a token's filter to the body.
+    pub(crate) fn describe_unfiltered(
         &self,
         id: u64,
         (name, operation): (&Name, Operation),

@@ -96,6 +96,8 @@ pub(crate) enum Endpoint {
     Status,
     Backups,
     Prefixes,
+    /// Makes a token that carries a filter.
+    Tokens,
 }
 
 impl Endpoint {
@@ -109,12 +111,13 @@ impl Endpoint {
             return match (path, method.as_str()) {
                 ("/v1/namespaces", "GET") => Ok(Self::List),
                 ("/v2/query", "POST") => Ok(Self::QueryAcross),
+                ("/v1/tokens", "POST") => Ok(Self::Tokens),
                 ("/admin/status", "GET") => Ok(Self::Status),
                 ("/admin/backups", "GET") => Ok(Self::Backups),
                 ("/admin/prefixes", "GET") => Ok(Self::Prefixes),
                 (
-                    "/v1/namespaces" | "/v2/query" | "/admin/status" | "/admin/backups"
-                    | "/admin/prefixes",
+                    "/v1/namespaces" | "/v2/query" | "/v1/tokens" | "/admin/status"
+                    | "/admin/backups" | "/admin/prefixes",
                     _,
                 ) => Err(wrong_method()),
                 // The first SDKs had this word for a namespace.
@@ -134,7 +137,7 @@ impl Endpoint {
             Self::Namespace(_, operation) if operation.changes_state() => Access::Write,
             // It changes no data, but it slows every reader down.
             Self::Namespace(_, Operation::PurgeCache) => Access::Write,
-            Self::Namespace(..) | Self::QueryAcross | Self::List => Access::Read,
+            Self::Namespace(..) | Self::QueryAcross | Self::List | Self::Tokens => Access::Read,
             Self::Status => Access::Monitor,
             Self::Backups | Self::Prefixes => Access::Admin,
         }
@@ -148,7 +151,12 @@ impl Endpoint {
             Self::Status => "status",
             Self::Backups => "backups",
             Self::Prefixes => "prefixes",
+            Self::Tokens => "token",
         }
+    }
+
+    pub(crate) fn is_query(&self) -> bool {
+        matches!(self, Self::Namespace(_, Operation::Query) | Self::QueryAcross)
     }
 }
 

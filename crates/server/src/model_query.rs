@@ -39,6 +39,22 @@ pub(crate) enum Scope<'a> {
     Across((&'a Grant, &'a Usage), &'a mut Vec<Name>),
 }
 
+impl Scope<'_> {
+    pub(crate) async fn ask(
+        &mut self,
+        router: &Router,
+        request: &Request,
+        arrival: Arrival,
+    ) -> Reply {
+        match self {
+            Self::One => router.route(request, arrival).await,
+            Self::Across(rights, named) => {
+                Box::pin(fanout::query(router, *rights, request.clone(), arrival, named)).await
+            }
+        }
+    }
+}
+
 /// Answers `request`, which was `received` then, and whose `refusal` [wants](Reply::wants) models.
 pub(crate) async fn answer(
     router: &Router,
@@ -107,12 +123,7 @@ impl<'a> Answering<'a, '_> {
         // The model's time is not taken from the search's.
         let now = self.router.owner.host.now();
         let arrival = Arrival { connected: now, received: now };
-        match &mut self.scope {
-            Scope::One => self.router.route(&request, arrival).await,
-            Scope::Across(rights, named) => {
-                Box::pin(fanout::query(self.router, *rights, request, arrival, named)).await
-            }
-        }
+        self.scope.ask(self.router, &request, arrival).await
     }
 
     fn caller(&self) -> Caller<'a> {

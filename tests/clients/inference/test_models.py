@@ -132,3 +132,17 @@ def test_the_tool_fills_old_rows_beside_writers_and_goes_on_after_a_failure(clus
         expected = vectors_of(models, [prefix + row["text"] for row in rows])
         assert np.array([row[vector] for row in rows]) == pytest.approx(expected, abs=1e-3)
     assert len(namespace.schema()["text"].embed) == 2
+
+
+def test_a_token_holds_a_search_by_text_and_its_reranking_to_its_filter(cluster):
+    create(cluster, "filtered", "minilm")
+    asked = {"namespace": "filtered", "filters": ["id", "In", [1, 3, 5]]}
+    token = cluster.clients[0].post("/v1/tokens", body=asked, cast_to=object)["token"]
+    found = cluster.clients[1].with_options(api_key=token, compression=True).namespace("filtered").query(
+        rank_by=("text", "ANN", ("Embed", QUESTION)),
+        limit=99,
+        include_attributes=True,
+        rerank_by={"model": "minilm-reranker", "attribute": "text", "query": QUESTION},
+    )
+    assert sorted(row.id for row in found.rows) == [1, 3, 5]
+    assert found.performance.approx_namespace_size == 0 < found.performance.embedding_tokens

@@ -87,6 +87,9 @@ fn paths() -> Value {
         "/v2/namespaces/{namespace}/query": {
             "post": read("query", "Search, order or aggregate.", Some("Search"), "Found"),
         },
+        "/v1/tokens": {
+            "post": operation("token", "Make a short-lived key that queries only some rows.", Some("TokenRequest"), "Token", &[]),
+        },
         "/v2/query": {
             "post": operation("queryAcross", "Query several namespaces as if they were one.", Some("SearchAcross"), "Found", &[]),
         },

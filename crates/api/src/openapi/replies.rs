@@ -20,11 +20,17 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Metadata", metadata()),
         ("Page", page()),
         ("Started", record([("token", string(), "To poll the copy with.")])),
+        ("Token", token()),
         ("Operation", background_copy()),
         ("Purge", purge()),
         ("Recall", recall()),
     ];
     schemas.map(|(name, schema)| (name.into(), schema)).into()
+}
+
+fn token() -> Value {
+    let token = ("token", string(), "To send in the place of an API key.");
+    record([token, ("expires_at", time(), "When it stops working.")])
 }
 
 fn total_time() -> Property {

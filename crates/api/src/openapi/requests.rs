@@ -42,6 +42,7 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("PatchValue", patch_value()),
         ("Row", row("Stored")),
         ("Columns", columns("Stored")),
+        ("TokenRequest", token()),
         ("Batch", batch()),
         ("CopySource", copy_source()),
         ("Copy", copy()),
@@ -305,6 +306,16 @@ fn branch() -> Value {
     let source = either(&[named("Name"), named("CopySource")]);
     let source = ("branch_from_namespace", source, "A copy whose metadata names its parent.");
     object(&["branch_from_namespace"], [source, read_only_copy()])
+}
+
+#[rustfmt::skip]
+fn token() -> Value {
+    object(&["filters"], [
+        ("namespace", named("Name"), "The one that it reaches. This or `prefix` is required."),
+        ("prefix", string(), "It reaches all that start with this, and that the key does."),
+        ("filters", named("Filter"), "Joined to each of its queries and subqueries."),
+        ("expires_in_seconds", integer_up_to(crate::token::MAX_SECONDS), "900 by default."),
+    ])
 }
 
 fn sharding() -> Value {

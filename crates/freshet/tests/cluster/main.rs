@@ -62,6 +62,7 @@ mod table;
 mod tenant_ids;
 mod text_edges;
 mod text_index;
+mod tokens;
 mod tool;
 mod upgrade;
 mod value_edges;

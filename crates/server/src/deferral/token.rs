@@ -6,13 +6,9 @@
 
 use std::time::Duration;
 
-use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_cluster::{Cluster, Incarnation, Secret};
-use freshet_format::encoding;
 use freshet_governor::Tenant;
 use freshet_host::Host;
 use freshet_model::Name;
@@ -20,11 +16,11 @@ use freshet_storage::receipts::RequestHash;
 use http::request::Parts as Head;
 use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 use crate::audit_headers::REQUEST_ID;
 use crate::endpoint::Operation;
 use crate::keys::Grant;
+use crate::sealing;
 
 /// An old token gets the answer that it had, if that is remembered, but begins nothing. This leaves an SDK time
 /// to fetch again after one timeout of a minute, and soon settles a call that it has given up.
@@ -112,21 +108,11 @@ impl Token {
     }
 
     pub(super) fn seal(&self, host: &Host, secret: &Secret, audience: Audience<'_>) -> String {
-        let nonce: [u8; NONCE_LEN] = std::array::from_fn(|_| host.random() as u8);
-        let mut bytes = Vec::new();
-        encoding::write(self, &[], &mut bytes);
-        cipher(secret, audience)
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
-            .expect("a token is far shorter than the cipher's limit");
-        URL_SAFE_NO_PAD.encode([&nonce[..], &bytes].concat())
+        sealing::seal(self, host, secret, &purpose(audience))
     }
 
     pub(super) fn open(text: &str, secret: &Secret, audience: Audience<'_>) -> Option<Self> {
-        let mut sealed = URL_SAFE_NO_PAD.decode(text).ok()?;
-        let (nonce, encrypted) = sealed.split_first_chunk_mut()?;
-        let nonce = Nonce::assume_unique_for_key(*nonce);
-        let plain = cipher(secret, audience).open_in_place(nonce, Aad::empty(), encrypted).ok()?;
-        encoding::read(plain, &[]).ok()
+        sealing::open(text, secret, &purpose(audience))
     }
 
     /// By its issuer's own monotonic clock. Only if that cannot be read does the bucket's time of day count.
@@ -141,8 +127,6 @@ impl Token {
     }
 }
 
-fn cipher(Secret(secret): &Secret, (name, Tenant(tenant)): Audience<'_>) -> LessSafeKey {
-    let key = Sha256::new_with_prefix(format!("token\0{name}\0{tenant}\0")).chain_update(secret);
-    let key = UnboundKey::new(&CHACHA20_POLY1305, &key.finalize());
-    LessSafeKey::new(key.expect("a SHA-256 is as long as the cipher's key"))
+fn purpose((name, Tenant(tenant)): Audience<'_>) -> String {
+    format!("token\0{name}\0{tenant}\0")
 }

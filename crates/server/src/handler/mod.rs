@@ -384,7 +384,7 @@ impl Owner {
     pub(crate) async fn parse<T: Send + 'static>(
         &self,
         request: &Request,
-        parser: fn(&[u8]) -> Result<T, Error>,
+        parser: impl Fn(&[u8]) -> Result<T, Error> + Send + 'static,
     ) -> Result<(T, Reservation), Error> {
         let Request { body, gzipped, operation, tenant, name, .. } = request;
         let memory = self.namespaces.memory().reserve(Pool::Requests, *tenant);

@@ -11,6 +11,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
+use super::claims::Claims;
 use super::quotas::Quotas;
 use crate::reply::forbidden;
 
@@ -106,6 +107,9 @@ pub struct Grant {
     pub(crate) no_delete: bool,
     #[serde(skip)]
     pub(crate) expires: Option<Timestamp>,
+    /// Set if it is a token's. Its requests carry the filter in their bodies, and no grant.
+    #[serde(skip)]
+    pub(crate) claims: Option<Box<Claims>>,
 }
 
 /// A key or a key file breaks a rule. The message never quotes the file.
@@ -168,6 +172,7 @@ impl Grant {
             quotas: Quotas::default(),
             no_delete: false,
             expires: None,
+            claims: None,
         })
     }
 
@@ -194,7 +199,7 @@ impl Grant {
         Self { no_delete, ..self }
     }
 
-    pub(super) fn has_expired(&self, wall_time_ms: impl FnOnce() -> i64) -> bool {
+    pub(crate) fn has_expired(&self, wall_time_ms: impl FnOnce() -> i64) -> bool {
         self.expires.is_some_and(|end| end.as_millisecond() <= wall_time_ms())
     }
 
@@ -220,11 +225,25 @@ impl Grant {
         // Several are one list, which is no id. So a client cannot put its own before a gateway's.
         let values = headers.get_all(TENANT_HEADER).iter().map(|it| it.to_str().unwrap_or(""));
         let id: TenantId = Vec::from_iter(values).join(",").parse()?;
-        if self.prefixes != [""] {
-            return Err(forbidden());
-        }
+        self.within(id).map(Arc::new).ok_or_else(forbidden)
+    }
+
+    /// The same for one tenant, if it reaches them all.
+    fn within(&self, id: TenantId) -> Option<Self> {
         let (tenant_id, prefixes) = (Some(id), vec![id.prefix().into()]);
-        Ok(Arc::new(Self { tenant_id, prefixes, ..Arc::unwrap_or_clone(self) }))
+        (self.prefixes == [""]).then(|| Self { tenant_id, prefixes, ..self.clone() })
+    }
+
+    /// What a token of this key allows. `None` if the key itself no longer could make it.
+    pub(super) fn narrowed_to(&self, claims: Claims) -> Option<Self> {
+        let grant = match claims.tenant_id {
+            same if same == self.tenant_id => self.clone(),
+            picked => self.within(picked?)?,
+        };
+        let end = Timestamp::from_millisecond(claims.expires_ms).ok()?;
+        let expires = Some(self.expires.map_or(end, |own| own.min(end)));
+        let narrowed = Self { access: Access::Read, expires, claims: Some(claims.into()), ..grant };
+        self.access.includes(Access::Read).then_some(narrowed)
     }
 
     /// The full name of the namespace that its requests call `name`. It need not [cover](Self::covers) that.
@@ -247,6 +266,7 @@ impl Grant {
     /// Whether it reaches the namespace that has this full `name`.
     pub(crate) fn covers(&self, name: &Name) -> bool {
         self.covers_text(name.as_str())
+            && self.claims.as_ref().is_none_or(|it| it.reaches(name.as_str()))
     }
 
     pub(super) fn covers_text(&self, name: &str) -> bool {

@@ -7,6 +7,7 @@
 //!
 //! Only a key's SHA-256 is kept. Keys are long and random, so a slow hash would add nothing.
 
+mod claims;
 mod earlier_prefixes;
 mod file;
 mod grant;
@@ -23,11 +24,13 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use foldhash::HashMap;
 use freshet_api::PrefixHolder;
+use freshet_cluster::Secret;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 
+pub(crate) use self::claims::Claims;
 pub use self::earlier_prefixes::EarlierPrefixes;
 pub use self::grant::{Access, Grant, KeyError, Scope, may_begin_a_name};
 pub(crate) use self::grant::{BilledKey, KeyId};
@@ -164,13 +167,22 @@ impl Keys {
 
     /// What the request's bearer key allows, if it is one of ours.
     pub(crate) fn find(&self, headers: &HeaderMap) -> Option<Arc<Grant>> {
-        let (scheme, key) = headers.get(AUTHORIZATION)?.as_bytes().split_at_checked(7)?;
-        let offered = digest(key.trim_ascii());
+        let offered = digest(bearer(headers)?);
         let table = self.table.load();
         let (known, grant) = table.get(&first_word(&offered))?;
-        let matches = scheme.eq_ignore_ascii_case(b"bearer ") && bool::from(known.ct_eq(&offered));
-        matches.then(|| grant.clone())
+        bool::from(known.ct_eq(&offered)).then(|| grant.clone())
     }
+
+    /// What the request's bearer token allows, if it is one of this cluster's and its key is still known.
+    pub(crate) fn find_token(&self, headers: &HeaderMap, secret: &Secret) -> Option<Arc<Grant>> {
+        let claims = Claims::open(bearer(headers)?, secret)?;
+        Some(Arc::new(self.table.load().get(&claims.key)?.1.narrowed_to(claims)?))
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
+    let (scheme, key) = headers.get(AUTHORIZATION)?.as_bytes().split_at_checked(7)?;
+    scheme.eq_ignore_ascii_case(b"bearer ").then(|| key.trim_ascii())
 }
 
 fn insert(table: &mut Table, digest: KeyDigest, mut grant: Arc<Grant>) -> Result<(), KeyError> {

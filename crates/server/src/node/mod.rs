@@ -39,7 +39,7 @@ use crate::records::{Caller, LateRecord, REQUEST_ID, RecordSettings, Records, gi
 use crate::reply::Reply;
 use crate::routing::{Arrival, Router};
 use crate::sender::Sender;
-use crate::{fanout, gzip, listing, meters, status};
+use crate::{fanout, filtered, gzip, listing, meters, status};
 
 /// How long a node that owns nothing goes on routing, so that peers and load balancers notice.
 const LINGER: Duration = Duration::from_secs(1);
@@ -186,7 +186,7 @@ impl Node {
         sender: Option<&Sender>,
         mut refusal: Response<Bytes>,
     ) -> Response<Bytes> {
-        let grant = self.0.keys.find(&head.headers);
+        let grant = self.0.keys.find(&head.headers).or_else(|| self.find_token(head));
         let grant = grant.map(|it| it.clone().narrowed_by(&head.headers).unwrap_or(it));
         let tenant = grant.as_ref().and_then(|it| it.tenant_id);
         let fetched = grant.as_deref().and_then(|grant| self.fetched_change(head, grant));
@@ -268,6 +268,18 @@ impl Node {
         let mut record = self.0.records.open(caller(head, sender), &authorized, (id, received));
         let Authorized { endpoint, grant, token, .. } = &authorized;
         let mut reply = match endpoint {
+            _ if let Some(claims) = grant.claims.as_deref() => {
+                let (node, arrival) =
+                    ((&*self.0.router, &self.0.usage), Arrival { connected, received });
+                let (asked, named) = ((id, head, body), (arrival, &mut record.namespaces));
+                let answer = Box::pin(filtered::query(node, (&authorized, claims), asked, named));
+                answer.await.unwrap_or_else(Reply::from)
+            }
+            Endpoint::Tokens => {
+                let answer =
+                    Box::pin(filtered::make_token(self.owner(), &authorized, (head, body)));
+                answer.await.unwrap_or_else(Reply::from)
+            }
             Endpoint::Namespace(name, operation) => {
                 let arrival = Arrival { connected, received };
                 match authorized.describe(id, (name, *operation), head, body) {

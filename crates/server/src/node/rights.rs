@@ -1,9 +1,11 @@
 //! Whether a request may be made: its key, and what the cluster requires of a change.
 
 use std::num::NonZeroU32;
+use std::sync::Arc;
 
 use freshet_model::{Error, refuse};
 use freshet_storage::features::FORMAT_8;
+use http::StatusCode;
 use http::request::Parts as Head;
 
 use super::Node;
@@ -45,7 +47,15 @@ impl Node {
 
     /// Whether the request's key allows it now.
     pub(crate) fn check_key(&self, head: &Head) -> Result<Authorized, Reply> {
-        let grant = self.0.keys.authenticate(&head.headers, || self.owner().host.wall_time())?;
+        let now = || self.owner().host.wall_time();
+        let grant = self.0.keys.authenticate(&head.headers, now).or_else(|refusal| {
+            match self.find_token(head).ok_or(refusal)? {
+                grant if grant.has_expired(now) => {
+                    Err(Reply::refusal(StatusCode::UNAUTHORIZED, "the token has expired"))
+                }
+                grant => Ok(grant),
+            }
+        })?;
         let grant = grant.narrowed_by(&head.headers)?;
         let (method, path) = (&head.method, head.uri.path());
         let (endpoint, token) = match fetched_token(method, path, grant.tenant_id).transpose()? {
@@ -60,13 +70,19 @@ impl Node {
             None => (Endpoint::parse(method, path, grant.tenant_id)?, None),
         };
         let foreign = matches!(&endpoint, Endpoint::Namespace(name, _) if !grant.covers(name));
-        if foreign || !grant.access.includes(endpoint.access()) {
+        // Any other call would tell of rows that no filter has passed.
+        let is_beyond_token = grant.claims.is_some() && !endpoint.is_query();
+        if foreign || is_beyond_token || !grant.access.includes(endpoint.access()) {
             return Err(Reply::forbidden());
         }
         self.check_tenants_are_on(&endpoint, &grant)?;
         let authorized =
             Authorized { endpoint, grant, token, lists_ids: self.0.records.lists_ids() };
         self.check_no_delete(&authorized).map(|()| authorized)
+    }
+
+    pub(super) fn find_token(&self, head: &Head) -> Option<Arc<Grant>> {
+        self.0.keys.find_token(&head.headers, &self.cluster().view().roster.secret)
     }
 
     /// The deferred change that the request fetches, if that is one of the key's tenant. It checks no right.

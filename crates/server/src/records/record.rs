@@ -128,8 +128,7 @@ impl Record<'_> {
     }
 
     pub(super) fn is_query(&self) -> bool {
-        use Endpoint::{Namespace, QueryAcross};
-        matches!(self.endpoint, Some(Namespace(_, Operation::Query) | QueryAcross))
+        self.endpoint.is_some_and(Endpoint::is_query)
     }
 
     pub(super) fn is_denial(&self) -> bool {

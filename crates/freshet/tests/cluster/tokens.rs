@@ -1,0 +1,186 @@
+//! A token sees a namespace as if it held only the rows that pass its filter.
+
+use freshet_local::Client;
+use serde_json::{Value, json};
+
+use crate::access::{ENDPOINTS, Tenants, send};
+use crate::key_lifecycle::{ids, run};
+
+async fn post(client: &Client, path: &str, body: &Value) -> (u16, Value) {
+    let reply = send(client, "POST", path, &body.to_string()).await;
+    (reply.status, serde_json::from_slice(&reply.body).unwrap())
+}
+
+async fn token(key: &Client, mut request: Value) -> String {
+    request["filters"] = json!(["readers", "Contains", "ann"]);
+    let (status, reply) = post(key, "/v1/tokens", &request).await;
+    reply["token"].as_str().unwrap_or_else(|| panic!("{status} {reply}")).into()
+}
+
+/// Ann reads the even rows. The odd ones, if they are written at all, would win any search.
+async fn fill(key: &Client, name: &str, has_hidden_rows: bool) {
+    let row = |id: u64| {
+        let (reader, text, x) =
+            [("ann", "the usual notice", id), ("bo", "secret notice", 0)][id as usize % 2];
+        json!({"id": id, "doc": id / 4, "readers": [reader], "text": text, "vector": [x, 1]})
+    };
+    let rows = Vec::from_iter((1..20).filter(|id| has_hidden_rows || id % 2 == 0).map(row));
+    let schema = json!({"text": {"type": "string", "full_text_search": true, "filterable": true}});
+    let body =
+        json!({"upsert_rows": rows, "schema": schema, "distance_metric": "euclidean_squared"});
+    assert_eq!(post(key, &format!("/v2/namespaces/{name}"), &body).await.0, 200);
+}
+
+async fn status(client: &Client, name: &str) -> u16 {
+    post(client, &format!("/v2/namespaces/{name}/query"), &json!({"limit": 1})).await.0
+}
+
+fn queries() -> Vec<Value> {
+    let rows = |rank_by| json!({"rank_by": rank_by, "limit": 5, "include_attributes": true});
+    let (nearest, all) = (rows(json!(["vector", "ANN", [0, 1]])), rows(json!(["id", "asc"])));
+    let filtered = |filter| json!({"filters": filter, "limit": 99});
+    let mut highlighted = rows(json!(["text", "BM25", "secret"]));
+    highlighted["compute_attributes"] = json!({"found": ["Highlight", "text"]});
+    let secret = json!({"$select": "doc", "filters": ["text", "ContainsAnyToken", "secret"]});
+    vec![
+        json!({"queries": [nearest, all, highlighted]}),
+        json!({"queries": [nearest, all], "rerank_by": ["RRF"]}),
+        json!({"aggregate_by": {"n": ["Count"], "last": ["Max", "id"]}, "group_by": ["text"]}),
+        json!({"aggregate_by": {"texts": ["Distinct", "text"]}, "filters": null}),
+        json!({"rank_by": ["vector", "kNN", [0, 1]], "limit": 2, "offset": 1}),
+        filtered(json!(["Or", [["id", "Eq", 1], ["Not", ["readers", "Contains", "ann"]]]])),
+        filtered(json!(["doc", "In", secret])),
+        filtered(json!(["doc", "NotIn", secret])),
+        filtered(json!(["nothing", "Eq", 1])),
+        nearest,
+    ]
+}
+
+#[tokio::test]
+async fn every_query_with_a_token_gets_what_it_would_if_the_other_rows_did_not_exist() {
+    let tenants = Tenants::start().await;
+    // Two tenants, so that their namespaces have the same names.
+    let whole = tenants.client(0, &tenants.mint_as_given("whole --access write").await);
+    let bare = tenants.client(0, &tenants.mint_as_given("bare --access write").await);
+    for name in ["m-1", "m-2"] {
+        futures::join!(fill(&whole, name, true), fill(&bare, name, false));
+    }
+    fill(&whole, "m-other", true).await;
+    let asked = json!({"prefix": "m-"});
+    let (token, narrow) =
+        (token(&whole, asked).await, token(&whole, json!({"namespace": "m-1"})).await);
+    let mut answered = 0;
+    for (node, mut query) in queries().into_iter().flat_map(|it| [(0, it.clone()), (1, it)]) {
+        let holder = tenants.client(node, &token);
+        for path in ["/v2/namespaces/m-1/query", "/v2/query"] {
+            let (mut got, mut expected) =
+                (post(&holder, path, &query).await, post(&bare, path, &query).await);
+            if got.0 == 200 {
+                answered += 1;
+                let (billing, performance) = (&got.1["billing"], &got.1["performance"]);
+                let sizes = [
+                    &billing["billable_logical_bytes_queried"],
+                    &performance["approx_namespace_size"],
+                    &performance["exhaustive_search_count"],
+                ];
+                assert!(
+                    sizes == [0, 0, 0] && !performance.to_string().contains("write"),
+                    "{}",
+                    got.1
+                );
+            }
+            for reply in [&mut got.1, &mut expected.1] {
+                (reply["performance"], reply["billing"]["billable_logical_bytes_queried"]) =
+                    Default::default();
+            }
+            assert_eq!(got, expected, "{path} {query}");
+            query["namespaces"] = json!(["m-1", "m-2"]);
+        }
+    }
+    assert_eq!(answered, 36, "all but the one that names no attribute");
+    let counting = json!({"prefix": "", "aggregate_by": {"n": ["Count"]}});
+    for (token, rows) in [(&token, 27), (&narrow, 9)] {
+        let (_, reply) = post(&tenants.client(1, token), "/v2/query", &counting).await;
+        assert_eq!(reply["aggregations"]["n"], rows);
+    }
+}
+
+#[tokio::test]
+async fn a_token_can_only_query_and_only_within_its_own_reach_and_its_keys() {
+    let tenants = Tenants::start().await;
+    let admin = tenants.cluster.client(0);
+    let key = tenants.client(0, &tenants.mint("app --access write --prefix m-").await);
+    futures::future::join_all(["m-1", "m-12", "other"].map(|name| fill(&admin, name, true))).await;
+    for (asked, statuses) in [
+        (json!({"namespace": "m-1"}), [200, 403, 403]),
+        (json!({"prefix": "m-12"}), [403, 200, 403]),
+        (json!({"prefix": ""}), [200, 200, 403]),
+    ] {
+        let holder = tenants.client(1, &token(&key, asked).await);
+        for (name, expected) in ["m-1", "m-12", "other"].into_iter().zip(statuses) {
+            assert_eq!(status(&holder, name).await, expected, "{name}");
+            let across = json!({"namespaces": [name], "limit": 1});
+            assert_eq!(post(&holder, "/v2/query", &across).await.0, expected, "{name}");
+        }
+    }
+    let holder = tenants.client(1, &token(&admin, json!({"prefix": ""})).await);
+    let others = [
+        ("POST", "/v2/namespaces/m-1/explain_query", r#"{"limit": 1}"#),
+        ("POST", "/v1/tokens", r#"{"prefix": "", "filters": ["And", []]}"#),
+        ("GET", "/v1/namespaces", ""),
+        ("GET", "/admin/status", ""),
+    ];
+    for (method, path, body) in ENDPOINTS.map(|it| (it.0, it.1, it.2)).into_iter().chain(others) {
+        let expected = if path.ends_with("/query") { 200 } else { 403 };
+        assert_eq!(
+            send(&holder, method, &path.replace("{}", "m-1"), body).await.status,
+            expected,
+            "{path}"
+        );
+    }
+    assert_eq!(holder.get("/metrics").await.unwrap().status, 401);
+
+    // One that was made for a tenant stays with it.
+    let picking = |client: &Client, digit: &str| {
+        client.clone().with_header("freshet-tenant", &digit.repeat(20))
+    };
+    let picked = tenants.client(1, &token(&picking(&admin, "1"), json!({"prefix": ""})).await);
+    assert_eq!(status(&picked, "m-1").await, 404);
+    assert_eq!(status(&picking(&picked, "2"), "m-1").await, 403);
+    assert_eq!(status(&picked, &format!("@{}.m-1", "2".repeat(20))).await, 403);
+
+    for (request, expected) in [
+        (json!({"namespace": "other", "filters": ["And", []]}), 403),
+        (json!({"filters": ["And", []]}), 400),
+        (json!({"prefix": "m-"}), 422),
+        (json!({"prefix": "m-", "filters": null}), 422),
+        (json!({"prefix": "m-", "filters": ["id", "Eq", "a".repeat(5000)]}), 400),
+        (json!({"prefix": "m-", "filters": ["And", []], "expires_in_seconds": 86_401}), 400),
+    ] {
+        assert_eq!(post(&key, "/v1/tokens", &request).await.0, expected, "{request}");
+    }
+}
+
+#[tokio::test]
+async fn a_token_ends_with_its_time_or_its_key_and_cannot_be_changed() {
+    let tenants = Tenants::start().await;
+    let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    fill(&key, "m", true).await;
+    let brief = token(&key, json!({"namespace": "m", "expires_in_seconds": 1})).await;
+    let lasting = token(&key, json!({"namespace": "m"})).await;
+    tenants.until_status(&brief, 401).await;
+    assert_eq!(status(&tenants.client(1, &lasting), "m").await, 200);
+    for place in (0..lasting.len()).step_by(7) {
+        let mut changed = lasting.clone();
+        changed.replace_range(
+            place..=place,
+            if lasting[place..].starts_with('A') { "B" } else { "A" },
+        );
+        assert_eq!(status(&tenants.client(1, &changed), "m").await, 401);
+    }
+    let file = &tenants.file();
+    run(file, &format!("keys revoke {}", ids(&run(file, "keys list").unwrap())[0])).unwrap();
+    tenants.until_status(&lasting, 401).await;
+    let log = std::fs::read_to_string(tenants.cluster.node(1).log()).unwrap();
+    assert!(!log.contains(&lasting[20..]));
+}
