@@ -16,24 +16,26 @@ const DEFAULT_METRIC: Metric = Metric::Cosine;
 const DEFAULT_PRECISION: Precision = Precision::F16;
 const STRING: ValueType = ValueType { element: ScalarType::String, array: false };
 
-/// Gives `schema`, which has the write's other declarations, its embeddings. The write found the schema `before`.
-pub(super) fn declare(
-    operations: &Operations,
-    supplied: &Supplied,
-    before: &Schema,
-    schema: &mut Arc<Schema>,
-) -> Result<(), Error> {
-    for declaration in operations.declarations() {
-        let (text, Some(embeds)) = (&declaration.name, &declaration.embed) else { continue };
-        if embeds.is_empty() && schema.vectors.iter().any(|it| it.embeds(text)) {
-            let vectors = Arc::make_mut(schema).vectors.iter_mut();
-            vectors.filter(|it| it.embeds(text)).for_each(|it| it.embedding = None);
+impl Supplied {
+    /// Gives `schema`, which has the write's other declarations, its embeddings. The write found the schema `before`.
+    pub(super) fn declare(
+        &self,
+        operations: &Operations,
+        before: &Schema,
+        schema: &mut Arc<Schema>,
+    ) -> Result<(), Error> {
+        for declaration in operations.declarations() {
+            let (text, Some(embeds)) = (&declaration.name, &declaration.embed) else { continue };
+            if embeds.is_empty() && schema.vectors.iter().any(|it| it.embeds(text)) {
+                let vectors = Arc::make_mut(schema).vectors.iter_mut();
+                vectors.filter(|it| it.embeds(text)).for_each(|it| it.embedding = None);
+            }
+            for embed in embeds {
+                Declaring { operations, supplied: self, before, text, embed }.apply(schema)?;
+            }
         }
-        for embed in embeds {
-            Declaring { operations, supplied, before, text, embed }.apply(schema)?;
-        }
+        Ok(())
     }
-    Ok(())
 }
 
 struct Declaring<'a> {

@@ -7,10 +7,7 @@ use super::binder::{Binder, Purpose};
 use super::deriving::{add_paths_to, guards_of_widening};
 use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS, MAX_SHORT_ID_BYTES};
 use super::table::{check_distinct, check_value_count};
-use super::{
-    Declaration, DeclaredType, Expression, Literal, Supplied, Table, VECTOR, embedding,
-    embedding_schema,
-};
+use super::{Declaration, DeclaredType, Expression, Literal, Supplied, Table, VECTOR, embedding};
 use crate::{
     Affected, ArrayEdit, Attribute, AttributeId, Batch, Condition, Document, Encryption, Error,
     Filter, Guard, Id, Metric, Name, Patch, ScalarType, Schema, Selection, Value, Vector,
@@ -171,7 +168,7 @@ impl WriteRequest {
             None => Arc::new(operations.blank_schema()),
         };
         let mut schema = operations.declare_all(before.clone())?;
-        embedding_schema::declare(operations, &self.1, &before, &mut schema)?;
+        self.1.declare(operations, &before, &mut schema)?;
         if schema.unsettled {
             // There is no row to patch or delete, so those are only checked, and imply no type. Its
             // filters may name attributes that the first rows will bring, which is no error.

@@ -299,8 +299,7 @@ impl Owner {
                 }
                 self.check_writable(work)?;
                 let identity = self.identity(work).await;
-                let mut embedder = embedding::Embedder::new(self, work);
-                api::render_schema(&*embedder.update_schema(identity, Arc::new(update)).await?)
+                api::render_schema(&*self.update_schema(work, identity, update).await?)
             }
             Operation::UpdateMetadata => {
                 let (update, _memory) =

@@ -1,12 +1,14 @@
 //! Writes, the copies that share their address and their answers, and the fetches of deferred changes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_api as api;
 use freshet_governor::Reservation;
 use freshet_host::{Lane, apart};
-use freshet_model::{CopyKind, CopyRequest, Error, WriteOutcome};
+use freshet_model::request::WriteRequest;
+use freshet_model::{CopyKind, CopyRequest, Error, Schema, WriteOutcome};
 use freshet_namespace::{Call, Failure, Identity, KeyOrigin};
 use freshet_ownership::Background;
 use freshet_storage::receipts::Refusal;
@@ -138,6 +140,16 @@ impl Owner {
             Err(Failure::Error(answer)) if answer == stored => refusal.into(),
             answer => answer.err().unwrap_or(Error::Ambiguous.into()),
         }
+    }
+
+    /// Applies a write that has only a schema, and gives the schema after it.
+    pub(super) async fn update_schema(
+        &self,
+        work: &Work<'_>,
+        identity: Identity,
+        update: WriteRequest,
+    ) -> Result<Arc<Schema>, Failure> {
+        Embedder::new(self, work).update_schema(identity, Arc::new(update)).await
     }
 
     /// The fetch of a deferred change whose body was left with its `holders`.

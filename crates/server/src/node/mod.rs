@@ -272,12 +272,12 @@ impl Node {
                 let (node, arrival) =
                     ((&*self.0.router, &self.0.usage), Arrival { connected, received });
                 let (asked, named) = ((id, head, body), (arrival, &mut record.namespaces));
-                let answer = Box::pin(filtered::query(node, (&authorized, claims), asked, named));
+                let answer = apart(|| filtered::query(node, (&authorized, claims), asked, named));
                 answer.await.unwrap_or_else(Reply::from)
             }
             Endpoint::Tokens => {
                 let answer =
-                    Box::pin(filtered::make_token(self.owner(), &authorized, (head, body)));
+                    apart(|| filtered::make_token(self.owner(), &authorized, (head, body)));
                 answer.await.unwrap_or_else(Reply::from)
             }
             Endpoint::Namespace(name, operation) => {
@@ -309,7 +309,7 @@ impl Node {
                     Ok(ref request) => match self.0.router.route(request, arrival).await {
                         refusal if refusal.wants.is_some() => {
                             let (router, asked) = (&self.0.router, (Scope::One, refusal));
-                            Box::pin(model_query::answer(router, request, received, asked)).await
+                            apart(|| model_query::answer(router, request, received, asked)).await
                         }
                         reply => reply,
                     },
