@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::Workload;
 use crate::client::Attempt;
-use crate::reference::{Operation, Query};
+use crate::reference::{Answer, Operation, Query};
 use crate::world::{Place, ms};
 
 const READ: Operation = Operation::Read(Query::All);
@@ -46,7 +46,7 @@ impl Workload {
         sleep(LAST_RELEASE).await;
         let is_serving = |node: &usize| {
             let served = fleet.node(*node).map(|it| it.namespaces().status()).unwrap_or_default();
-            served.iter().any(|it| it.name.as_str() == namespace && it.size.rows > 0)
+            served.iter().any(|it| it.name.as_str() == namespace)
         };
         if is_cached && nodes.iter().any(is_serving) {
             while world.now() < end {
@@ -61,9 +61,10 @@ impl Workload {
         self.finish_follow_ups().await;
     }
 
+    /// With rows. A namespace that is absent might be half created when the outage begins.
     async fn is_answered(&self, node: usize, namespace: &str) -> bool {
         for _ in 0..MAX_ATTEMPTS {
-            if let Attempt::Answered(_) =
+            if let Attempt::Answered(Answer::Rows(_)) =
                 self.client.try_once(node, namespace, READ, ms(3_000)).await
             {
                 return true;
