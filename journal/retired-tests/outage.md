@@ -11,6 +11,7 @@
 | `in_an_outage_no_read_waits_for_a_deletion_that_was_under_way_when_it_began` | With sponsors, a 200 or a 404 is allowed too, within the same 500 ms. One such read is now recorded, and so checked |
 | `without_the_bucket_nodes_refuse_and_then_recover` | It runs without sponsors, as `without_the_bucket_or_sponsors_nodes_refuse_and_then_recover`. A new test requires answers with them |
 | `in_an_outage_of_the_bucket_a_node_is_live_but_not_ready_and_status_fails` | It runs without sponsors. A new test requires that a node with one stays ready, and that `freshet status` still fails |
+| The test that provokes every alert's metrics, in `monitoring.rs` | It provokes a hedge by pausing the owner, since an outage no longer stalls a query. It also provokes `freshet_bucket_outage` |
 | `an_idle_node_gives_its_sponsors_up_and_then_needs_no_fence` | Retired for `an_idle_node_keeps_its_sponsors` |
 | The seeds that presume death | Their processes now say so in the roster, as real ones do. They used to stand for any wrong evidence, which can now harm a majority that lacks the bucket. The new fault `Secede` has an operator fence a live owner whenever that must be harmless |
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_local::{Client, EVERYONE, Faults, Latency, Profile};
+use freshet_local::{Client, Faults, Latency, Profile};
 use futures::future::join_all;
 
 use crate::fixture::{Cluster, Folder, pause, until_true};
@@ -82,10 +82,10 @@ async fn provoke_replicas(cluster: &Cluster, unseen: &mut Unseen) {
     let crowd = async || drop(join_all((0..64).map(|_| query())).await);
     unseen.provoke(cluster, "freshet_search_delay_seconds", crowd).await;
     let stall = async || {
-        cluster.set_faults(&Faults::cut(&[EVERYONE])).await.unwrap();
+        cast.owner.pause();
         tokio::join!(query(), async {
-            pause(1000).await;
-            cluster.set_faults(&Faults::default()).await.unwrap();
+            pause(200).await;
+            cast.owner.resume();
         });
     };
     unseen.provoke(cluster, "freshet_hedged_queries_total", stall).await;
