@@ -68,6 +68,34 @@ A round is late if its quickest answer took twice the usual time and 250 ms more
 - With 800 callers that never rest, the median delay is 318 ms at a limit of 700, and 1.1 s at 180, against 1.1 s and 4.4 s by arithmetic. At 180 it swings, to 5 s.
 - A store that turns ten times slower gets 181 reads a second from 300 callers in its first 10 s, and then all 206.
 
+### A second look at the bounds that were missed
+
+**Queues are now kept short under a low limit too.** There were two causes. The cells are the median and the worst delay of four processes at a limit of 180.
+
+| Change | Delay |
+|---|--:|
+| None | 1.1 s; 5 s |
+| For 15 s after a queue, the rate stays within 1.2 times what is answered, and not 2.5 | 510 ms; 5 s |
+| That, and no resend of an attempt that hangs while answers come late. Not kept | 530 ms; 5 s |
+| That, and under a limit a request that fails after 2 s of silence cuts the rate | 356 ms; 1.6 s |
+| **The same after 1 s** | 304 ms; 1.1 s |
+
+The worst came from the first burst. Copies of the attempts that hung made the queue longer than any call lasts, so for 24 s no answer came that could have shown it.
+A simpler harness without those copies had shown 1.2 s for the first change alone, and I wrongly believed it.
+
+**Shares are still unequal.** These figures are from that harness, with the real `rate.rs` and `throttle.rs`, and are the worst of two to four seeds. A store's refusals come in runs. Three in a row cut a slow process, and a fast one needs
+twenty, so the fast one is never cut, and never bunches its requests. Whatever makes the slow ones more careful, as the bound of 1.2 needs, hands it their share.
+
+| Tried | 6 at 180: asked over served; largest share over least | That ratio for 4 at 700; 16 at 3,000 |
+|---|--:|--:|
+| As it is | 1.28; 4.7 | 1.9; 7 |
+| Bunches twice as far apart | 1.24; 2.2 | 60; 12 |
+| That, 8% borne, and growth by the square root while anything is refused | 1.19; 2.4 | 60; 12 |
+| Spacing at random, so that all should see the same share refused | 1.28; 4.1 | 1.5; 19 |
+| One of the best of about 100 settings of 13 constants. It also loses a seventh of the reads of a store that refuses 10% at random | 1.28; 2.6 | 1.8; 7 |
+
+None was kept. Processes probably have to tell one another their rates, which pings could carry.
+
 ## Cheap takeovers
 The floor says how far the log goes. Reading 26 slots beyond it under both keys only guarded against a floor that had gone back
 *and* the loss of both keys of some entries.

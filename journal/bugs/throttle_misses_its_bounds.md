@@ -2,8 +2,8 @@
 
 - **Status:** open
 - **Harm:** lost service
-- **Test:** `sixteen_processes_get_like_shares`, `processes_near_their_least_rate_get_like_shares`, `processes_near_their_least_rate_ask_for_at_most_a_fifth_more_than_is_served`, `a_queue_is_kept_as_short_under_a_low_limit` in `crates/bucket/tests/bucket/throttling.rs`
-- **Left:** All four are expected to fail. The tests beside them hold the same cases to looser bounds.
+- **Test:** `sixteen_processes_get_like_shares`, `processes_near_their_least_rate_get_like_shares`, `processes_near_their_least_rate_ask_for_at_most_a_fifth_more_than_is_served` in `crates/bucket/tests/bucket/throttling.rs`
+- **Left:** All three are expected to fail. The tests beside them hold the same cases to looser bounds. The queue in the last row is mended.
 
 ## How it showed
 
@@ -18,4 +18,5 @@
 
 ## Cause
 
-Not traced. Each process [learns its rate](../throttling.md#the-rate) alone, from its own refusals and delays.
+Each process [learns its rate](../throttling.md#the-rate) alone. Refusals come in runs, which cut a slow process far sooner than a fast one.
+[No setting that was tried](../throttling.md#a-second-look-at-the-bounds-that-were-missed) met all the bounds.

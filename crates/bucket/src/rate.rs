@@ -32,6 +32,9 @@ const MAX_AHEAD_AFTER_QUEUE: f64 = 1.2;
 /// The limit may be lifted this long after the last cut.
 const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
+/// The rate is cut if a request fails after this long, in which no other was answered.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
+
 /// A store may refuse some requests at any rate. Only those beyond this share count, and it takes several to cut.
 const USUAL_REFUSALS: f64 = 0.25;
 const MIN_EXCESS: f64 = 2.0;
@@ -190,6 +193,15 @@ impl Rate {
         let wait = LENIENT_AFTER * 3_u32.pow(self.lenient_spells.min(MAX_LENIENT_SPELLS));
         self.is_lenient = self.low_since.take_if(|since| now >= *since + wait).is_some();
         self.lenient_spells += u32::from(self.is_lenient);
+    }
+
+    /// A request that was `sent` then has failed. Under a limit, it may have waited in a queue that is longer than any
+    /// call lasts. No answer would ever show that queue.
+    pub fn note_failure(&mut self, sent: Instant, now: Instant) {
+        let is_silent = now >= sent.max(self.last_answer()) + SILENT_AFTER;
+        if let Some(limit) = self.limit.filter(|it| is_silent && *it > MIN_RATE) {
+            self.cut(limit * AFTER_DEEP_CUT, now);
+        }
     }
 
     /// The store has answered. Only the time of a request that `is_small` says anything of a queue.

@@ -228,7 +228,7 @@ impl Throttle {
                 state.rate.note_refusal(sent, now);
                 state.bind(folder(key), now);
             }
-            Err(StoreError::Failed(_)) => {}
+            Err(StoreError::Failed(_)) => state.rate.note_failure(sent, now),
             _ => state.rate.note_answer(is_small, sent, now),
         }
         if state.rate.is_queueing() && state.rate.last_answer() == now {
