@@ -214,7 +214,9 @@ fn an_owner_that_may_be_stale_refuses_a_write_rather_than_report_damage() {
             fleet.await_fences().await;
             world.wait_for(ms(10_000), || !fleet.holders(NAME).is_empty()).await.unwrap();
             sleep(ms(3_000)).await;
-            let outage = world.sever(Place::Processes, Place::Bucket);
+            // With its peers' word it would know that it is not stale.
+            let outage =
+                [Place::Bucket, Place::Processes].map(|it| world.sever(Place::Processes, it));
             sleep(ms(1_200)).await;
             let attempt =
                 client.try_once(fleet.holders(NAME)[0], NAME, remove(0), CALM_PATIENCE).await;
