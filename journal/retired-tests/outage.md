@@ -13,7 +13,15 @@
 | `in_an_outage_of_the_bucket_a_node_is_live_but_not_ready_and_status_fails` | It runs without sponsors. A new test requires that a node with one stays ready, and that `freshet status` still fails |
 | The test that provokes every alert's metrics, in `monitoring.rs` | It provokes a hedge by pausing the owner, since an outage no longer stalls a query. It also provokes `freshet_bucket_outage` |
 | `an_idle_node_gives_its_sponsors_up_and_then_needs_no_fence` | Retired for `an_idle_node_keeps_its_sponsors` |
+| `nobody_is_evicted_when_the_bucket_turns_slow_for_them_all` | It no longer draws tickets to keep its nodes from idling |
+| `an_owner_that_may_be_stale_refuses_a_write_rather_than_report_damage` | The owner loses its peers too. With only the bucket gone it has its proof, and the damage that it reports is real |
 | The seeds that presume death | Their processes now say so in the roster, as real ones do. They used to stand for any wrong evidence, which can now harm a majority that lacks the bucket. The new fault `Secede` has an operator fence a live owner whenever that must be harmless |
+
+## A test that was wrong
+
+`a_fault_that_all_share_evicts_nobody_while_sponsors_change` left large packets dropped for the read that ends every story.
+A forwarded reply then never arrives, so that read passed only if its client picked the owner in time, and one seed no longer did.
+The story now ends the fault after its own check, as the one beside it does.
 
 ## Three weakenings are undone
 

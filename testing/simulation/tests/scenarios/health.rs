@@ -124,9 +124,6 @@ fn nobody_is_evicted_when_the_bucket_turns_slow_for_them_all() {
             let storage = &client.fleet.world.storage;
             let version = storage.roster().unwrap().version;
             for _ in 0..30 {
-                // An idle node would change the roster, to give its sponsors up.
-                let processes = client.fleet.addresses().filter_map(|it| client.fleet.cluster(it));
-                processes.filter(|it| it.has_sponsors()).for_each(|it| _ = it.draw_ticket());
                 for latency_ms in [500..=1_200, 100..=200] {
                     storage.set_weather(Weather::fair(latency_ms));
                     sleep(ms(10_000)).await;
@@ -305,7 +302,7 @@ fn a_node_that_dropped_large_packets_returns_once_they_pass_and_no_other_ever_le
     );
 }
 
-/// Sponsors are chosen and given up meanwhile, so the roster changes, but its members must not.
+/// Sponsors are chosen meanwhile, so the roster changes, but its members must not.
 #[test]
 fn a_fault_that_all_share_evicts_nobody_while_sponsors_change() {
     for is_bucket_slow in [true, false] {
@@ -328,6 +325,7 @@ fn a_fault_that_all_share_evicts_nobody_while_sponsors_change() {
                     sleep(ms(60_000)).await;
                 }
                 assert_eq!(members(), before);
+                world.network.pass_large_packets();
             },
         );
     }
