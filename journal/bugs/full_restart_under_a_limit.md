@@ -11,4 +11,10 @@
 
 ## Cause
 
-Not traced. By estimate, starting and fencing take about 10 s, and the takeovers a few dozen requests each.
+Evidence of the old processes' end counts only after 4 s. Each namespace that was asked for meanwhile got a follower to stand in, which then read its head and its floor
+about once a second until its takeover. Those reads were about 3,900 of the 9,700 requests.
+
+## What was done
+
+An opening now [waits for evidence](../../crates/cluster/src/process/coming_evidence.rs) that its node already has. That took the recovery from 29.2 s to 21.7 s. Only two requests of 200 failed or were slow
+in the four seconds before that. The takeovers themselves, at about 25 requests each, fill the limit from the fourth second to the eighteenth.

@@ -472,6 +472,10 @@ impl Registry {
     ) -> Result<(), Failure> {
         let context = &self.context;
         let fenced = Box::pin(context.cluster.fence(owner)).await;
+        // The openings that waited together begin anew, so that a bucket which throttles can admit them in turn.
+        if fenced.is_err() && Box::pin(context.cluster.await_evidence(owner)).await {
+            return Err(unavailable("the namespace's last owner has only just been fenced").into());
+        }
         if fenced.is_err() && purpose != Purpose::Write {
             if self.follower(name).is_none() {
                 Box::pin(self.lister.check_without_claim(name, Some(head.clone()))).await?;
