@@ -16,7 +16,7 @@ The testers and reviewers that these pages mention were language models.
 - [The headline's last tenth: cold caches](cold-caches.md)
 - [Every bug since `2dae3d4`](bugs/README.md), and [earlier bugs found by the checks](bugs.md)
 - [The cases that first showed the bugs, run together](first-cases.md)
-- [Tests that were changed](changed-tests.md), and [those that went with the lease and the inquiry](retired-tests/proof.md)
+- [Tests that were changed](changed-tests.md), [those that went with the lease and the inquiry](retired-tests/proof.md), and [with the refusals in an outage](retired-tests/outage.md)
 - [A second reading of every test that changed since `78f40ed8`](retired-tests/README.md)
 - [Tests without their fixes](tests-without-their-fixes.md)
 - [Where the documents contradicted each other](contradictions.md)

@@ -444,6 +444,8 @@ impl Namespaces {
 
     /// Says how the purging of deleted rows stands.
     pub async fn purge_status(&self, call: &Call) -> Result<PurgeStatus, Failure> {
+        // It asks the bucket whether that keeps old versions.
+        self.registry.context.cluster.check_no_outage()?;
         let opened = self.open(call).await;
         self.or_deleted(call, opened).await?.for_request().purge_status(call).await
     }
