@@ -47,7 +47,6 @@ pub use line::Line;
 pub use local::{IoMode, LocalDisk};
 pub use namespace::NamespaceCache;
 pub use part::{FileName, Part, SegmentRef};
-pub use plan::steady_heat;
 pub use read::{Accepted, Read};
 pub use report::{Load, Residency, State, TierLoad};
 pub use standby::STANDBY_KEPT_FOR;

@@ -134,11 +134,6 @@ impl Heat {
     }
 }
 
-/// The [heat](crate::Residency::heat) at which a namespace with this rate of queries settles.
-pub fn steady_heat(queries_per_second: f64) -> f64 {
-    queries_per_second * HALF_LIFE.as_secs_f64() / std::f64::consts::LN_2
-}
-
 /// A namespace's standing in one tier.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Place {

@@ -96,13 +96,6 @@ impl Load {
             .max(share(self.disk.demand_bytes, row_capacity_bytes))
     }
 
-    /// The fullness that `namespace` would cause by itself.
-    pub fn share_of(mut self, namespace: &Residency) -> f64 {
-        (self.memory.demand_bytes, self.disk.demand_bytes) = (0, 0);
-        self.add(namespace);
-        self.fullness()
-    }
-
     /// Counts one more namespace as in use.
     pub fn add(&mut self, namespace: &Residency) {
         self.memory.demand_bytes =

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cache::{Load, steady_heat};
+use freshet_cache::Load;
 use freshet_cluster::{Incarnation, Role, View};
 use freshet_host::Instant;
 use freshet_model::Error;
@@ -248,10 +248,6 @@ impl Tick {
         if record.is_pinned {
             owned.owner.replica().keep_warm(0.0);
         }
-        let deserved_rate = owned.plan.lock().deserved_rate();
-        if let Some(rate) = deserved_rate {
-            owned.owner.replica().keep_warm(steady_heat(rate));
-        }
         let lacks_room = self.node == Node::Willing
             && self.cache.fullness() > 1.0
             && residency.is_in_use()
@@ -463,7 +459,6 @@ pub(crate) fn obey(registry: &Arc<Registry>, Orders { follow, unfollow }: Orders
         tail_bytes,
         backlog_bytes: context.settings.backlog_memory_bytes,
         is_busy: load.is_busy(),
-        cores: load.cores,
         is_closed,
         warming_bytes: 0,
     };

@@ -1,10 +1,8 @@
 //! The namespaces that this node follows, and which offers it takes on.
 //!
-//! A follower that is kept for failures gives way to the node's own namespaces: it is declined if the
-//! caches lack room, and given up if they overflow. One that the load calls for competes with them instead,
-//! since the caches of a cluster with more data than memory are always full. Every follower gives way
-//! if its tail lacks memory. An assignment that its owner does not renew runs out, so a crash leaves
-//! nothing behind. Losing a follower costs only time.
+//! A follower is a convenience, so it gives way to the node's own namespaces: it is declined if the
+//! caches lack room, and given up if they overflow. The same goes for the memory of its tail. An assignment that its owner does not renew runs
+//! out, so a crash leaves nothing behind. Losing a follower costs only time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,10 +28,6 @@ const STAND_IN_KEPT_FOR: Duration = Duration::from_secs(60);
 const MAX_FOLLOWED: usize = 2048;
 /// A new follower may fill the caches to this share of the point at which it would be given up.
 const ACCEPTED_SHARE: f64 = 0.9;
-/// A follower that the load calls for may take this share of full caches,
-const MAX_SHARE_OF_FULL_CACHES: f64 = 0.5;
-/// if it does at least this share of the mean work for each byte. What it displaces does less than the mean.
-const MIN_SHARE_OF_MEAN_WORK: f64 = 0.5;
 /// Warming takes cores and the link from queries. So a busy node takes on no standby while this much is warming.
 const MAX_WARMING_BYTES_IF_BUSY: u64 = 64 << 20;
 
@@ -72,8 +66,6 @@ pub(crate) struct Room {
     /// The memory for all the node's backlogs.
     pub backlog_bytes: u64,
     pub is_busy: bool,
-    /// The cores that its replicas keep busy.
-    pub cores: f64,
     /// The node is stopping, unhealthy, or only routes.
     pub is_closed: bool,
     /// The size of the followers that are not ready yet.
@@ -91,8 +83,7 @@ impl Room {
         let must_wait =
             offer.duty == Duty::Standby && self.warming_bytes >= MAX_WARMING_BYTES_IF_BUSY;
         let lacks_cores = self.is_busy && (offer.duty == Duty::Load || must_wait);
-        let lacks_room = cache.fullness() > ACCEPTED_SHARE * max_fullness(offer)
-            && !self.is_worth_displacing_for(offer);
+        let lacks_room = cache.fullness() > ACCEPTED_SHARE * max_fullness(offer);
         let tail_bytes = self.tail_bytes.and_then(|bytes| bytes.checked_sub(offer.tail_bytes));
         // An heir's tail is about to be a backlog, which has a pool of its own.
         let lacks_memory = match offer.duty {
@@ -107,15 +98,6 @@ impl Room {
             self.warming_bytes = self.warming_bytes.saturating_add(offer.residency.bytes());
         }
         fits
-    }
-
-    fn is_worth_displacing_for(&self, offer: &Assignment) -> bool {
-        let share = self.cache.share_of(&offer.residency);
-        let cores = offer.usage.cores / offer.set.nodes().count() as f64;
-        let mean_cores = self.cores * share / self.cache.fullness().max(1.0);
-        offer.is_for_load()
-            && share <= MAX_SHARE_OF_FULL_CACHES
-            && cores >= MIN_SHARE_OF_MEAN_WORK * mean_cores
     }
 }
 
@@ -143,8 +125,7 @@ fn unwanted<'a>(
     now: Instant,
 ) -> Vec<Name> {
     let (expired, current): (Vec<_>, Vec<_>) = assigned.partition(|(_, at)| now >= *at + KEPT_FOR);
-    let is_in_the_way = |it: &Assignment| cache.fullness() > max_fullness(it) && !it.is_for_load();
-    let in_the_way = current.into_iter().filter(|(it, _)| is_in_the_way(it));
+    let in_the_way = current.into_iter().filter(|(it, _)| cache.fullness() > max_fullness(it));
     let least = in_the_way.min_by(|(a, _), (b, _)| a.density().total_cmp(&b.density()));
     expired.into_iter().chain(least).map(|(it, _)| it.name.clone()).collect()
 }
@@ -339,7 +320,6 @@ mod tests {
             tail_bytes: Some(100),
             backlog_bytes: 200,
             is_busy: false,
-            cores: 2.0,
             is_closed: false,
             warming_bytes: 0,
         }
@@ -404,20 +384,6 @@ mod tests {
         assert_eq!(gone(&both, 99, 10), "a");
         assert_eq!(gone(&both[1..], 99, 11), "");
         assert_eq!(gone(&both[1..], 101, 11), "b");
-    }
-
-    #[test]
-    fn full_caches_make_way_for_a_follower_that_the_load_calls_for_if_it_earns_its_room() {
-        let busy = |demanded, row_bytes, cores| Assignment {
-            demanded,
-            usage: Usage { cores, ..Usage::default() },
-            ..offer(Duty::Standby, row_bytes, 0.0)
-        };
-        let offers = [busy(4, 30, 2.0), busy(2, 30, 2.0), busy(4, 30, 0.1), busy(4, 60, 9.0)];
-        assert_eq!(offers.each_ref().map(|it| room(150).take(it)), [true, false, false, false]);
-        let now = Instant::default();
-        let is_kept = |it| unwanted([(it, now)].into_iter(), room(180).cache, now).is_empty();
-        assert_eq!([&offers[0], &offers[1]].map(is_kept), [true, false]);
     }
 
     #[test]

@@ -77,16 +77,6 @@ impl Assignment {
     pub fn density(&self) -> f64 {
         density(&self.residency)
     }
-
-    /// Whether the namespace needs this follower's cores.
-    pub fn is_for_load(&self) -> bool {
-        !self.duty.is_heir() && shares_load(self.demanded)
-    }
-}
-
-/// Whether a load that calls for so many replicas needs them all. A second is there for failures.
-pub(crate) fn shares_load(demanded: usize) -> bool {
-    demanded > 2
 }
 
 /// A namespace's use for each of its bytes, which is how the caches rank it.

@@ -9,7 +9,7 @@ use freshet_model::PinningStatus;
 
 use super::decide::Standing;
 use super::demand::{Demand, Load};
-use super::messages::{Assignment, Duty, NodeLoad, ReplicaSet, Report, Usage, shares_load};
+use super::messages::{Assignment, Duty, NodeLoad, ReplicaSet, Report, Usage};
 
 /// A node that has declined or failed is not asked again for this long.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(15);
@@ -27,7 +27,6 @@ const REPLACE_AFTER: Duration = Duration::from_secs(15);
 const URGENT_FOR: Duration = Duration::from_secs(10);
 /// A namespace that keeps this many cores busy may need its followers' at any moment.
 const HEAVY_CORES: f64 = 0.25;
-const CACHED_QUERIES_PER_CORE_SECOND: f64 = 1000.0;
 
 #[derive(Clone, Default)]
 pub(crate) struct Plan {
@@ -96,7 +95,7 @@ impl Plan {
             load.swamped_replicas += usize::from(node.is_swamped());
         }
         self.demand.update(&load, now);
-        self.shares_load = shares_load(self.demand.replicas()) || pinned > 1;
+        self.shares_load = self.demand.replicas() > 2 || pinned > 1;
     }
 
     /// Forgets the followers that have gone or failed. `weight` is a node's, if it is a member.
@@ -199,14 +198,6 @@ impl Plan {
 
     pub(crate) fn is_heir_warming(&self) -> bool {
         self.followers.values().any(|follower| follower.duty.is_heir() && !follower.is_ready())
-    }
-
-    /// The queries a second that each replica's work would serve if it were cached. `None` unless the
-    /// load needs several. One that is not cached answers few and refuses the rest, so a count of its
-    /// answers would keep it from ever being cached.
-    pub fn deserved_rate(&self) -> Option<f64> {
-        let cores = self.usage().cores / self.ready_replicas().count() as f64;
-        shares_load(self.demanded()).then_some(cores * CACHED_QUERIES_PER_CORE_SECOND)
     }
 
     pub fn demanded(&self) -> usize {
