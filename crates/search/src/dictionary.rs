@@ -174,6 +174,12 @@ impl Dictionary {
         self.pages.get(first..end).unwrap_or_default()
     }
 
+    /// Two keys between which all of its own lie, if it has any.
+    pub fn extent(&self) -> Result<Option<[Key<'_>; 2]>, Damaged> {
+        let (fences, pages) = (self.fences.view(), self.pages.len());
+        Ok(if pages == 0 { None } else { Some([fences.get(0)?, fences.get(pages)?]) })
+    }
+
     /// The one page in which `key` could be; an empty range if it is below or above all.
     fn locate(&self, key: Key<'_>) -> Result<Range<usize>, Damaged> {
         let (fences, pages) = (self.fences.view(), self.pages.len());

@@ -6,7 +6,7 @@
 
 use std::mem::take;
 
-use freshet_format::{ReadError, Reader, Round};
+use freshet_format::{Damaged, ReadError, Reader, Round};
 
 use super::{LiveSegment, Segment};
 use crate::dictionary::{Dictionary, PAGE_KEYS};
@@ -33,12 +33,24 @@ impl<'a> Lookup<'a> {
         [&newer.ids().dictionary, newer.tombstones()].map(|ids| Self::Stored(newer, ids))
     }
 
-    fn steps(self, target: &Segment) -> usize {
-        match self {
-            Self::Listed(ids) => ids.len().div_ceil(STEP_IDS),
-            Self::Stored(_, ids) => ids.pages.len() * STEPS_PER_PAGE,
-            Self::TombstonesHeldBy(_) => target.tombstones().pages.len() * STEPS_PER_PAGE,
-        }
+    /// It takes none if the ids that are sought all lie to one side of those that are held. So it is
+    /// with most pairs of segments, if ids count up or begin with a time.
+    fn steps(self, target: &Segment) -> Result<usize, Damaged> {
+        let of_stored = |ids: &Dictionary| ids.pages.len() * STEPS_PER_PAGE;
+        let (steps, sought, holder) = match self {
+            Self::Listed(ids) => {
+                let extent = ids.first().zip(ids.last()).map(|(first, last)| [*first, *last]);
+                (ids.len().div_ceil(STEP_IDS), extent, target)
+            }
+            Self::Stored(_, ids) => (of_stored(ids), ids.extent()?, target),
+            Self::TombstonesHeldBy(older) => {
+                (of_stored(target.tombstones()), target.tombstones().extent()?, older)
+            }
+        };
+        let extents = sought.zip(holder.ids().dictionary.extent()?);
+        let may_meet =
+            extents.is_some_and(|([first, last], [low, high])| first <= high && low <= last);
+        Ok(if may_meet { steps } else { 0 })
     }
 
     fn lacks_its_ids(self, step: usize, reader: &Reader) -> bool {
@@ -116,7 +128,7 @@ impl IdLookups {
             let target = &mut targets[target];
             let first = next_steps.get(number).copied().unwrap_or(0);
             let mut next = first;
-            for step in first..lookup.steps(&target.segment) {
+            for step in first..lookup.steps(&target.segment)? {
                 if !round.is_complete() && !room.is_left() {
                     break;
                 }

@@ -149,3 +149,27 @@ fn one_set_of_lookups_serves_a_whole_history_through_any_window() {
         );
     }
 }
+
+#[test]
+fn segments_whose_ids_lie_apart_are_opened_without_reading_any() {
+    let schema = Schema::new(ScalarType::Uint, vec![], vec![]);
+    let (mut table, nothing) = (Table::new(schema), Reader::new(Arc::new(Memory::default())));
+    let open = |table: &Table, reader: &Reader| {
+        let segments = Vec::from_iter(table.snapshot.segments().map(|(it, _)| it.clone()));
+        let (schema, lookups) = (table.schema.clone(), &mut IdLookups::unbounded());
+        Snapshot::open(&Checkpoint::default(), schema, &segments, lookups, reader)
+    };
+    for ids in [100..200, 0..100, 200..300] {
+        table.write(ids.map(|id| document(id, [])).collect(), vec![]);
+        table.fold_all();
+    }
+    check(&table, &open(&table, &nothing).unwrap());
+
+    // These share one id with a segment each: its last, and its first.
+    table.write((299..400).map(|id| document(id, [])).collect(), vec![]);
+    table.fold_all();
+    table.write(vec![], vec![Id(Scalar::Uint(0))]);
+    table.fold_all();
+    assert!(matches!(open(&table, &nothing), Err(ReadError::Missing)));
+    check(&table, &run(&table, |reader| open(&table, reader)));
+}
