@@ -14,7 +14,7 @@ use crate::rerank;
 use crate::shortlist::{Cutoff, Entry, Shortlist};
 use crate::straight_scan::StraightScan;
 use crate::target::Target;
-use crate::tiles::Listed;
+use crate::tiles::{Listed, STRIP_ROWS};
 use crate::top_k::TopK;
 
 /// Rows are scored when about this many are gathered: enough for their loads to overlap, and few
@@ -115,7 +115,12 @@ impl<'a, 't> Scorer<'a, 't> {
             // The nearest clusters' rows often pass on any data.
             if *measures_early && items.kind == Kind::Strips {
                 let passed = if places.is_empty() { 0 } else { shortlist.latest_entries() };
-                straight_scan.note_batch(listed.rows.len(), passed);
+                let strips = target.index.directory.rows().div_ceil(STRIP_ROWS) as usize;
+                straight_scan.note_batch(
+                    target.matches * length / strips,
+                    listed.rows.len(),
+                    passed,
+                );
             }
         }
         Ok(length)

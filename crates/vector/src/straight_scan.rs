@@ -11,7 +11,8 @@ use crate::target::Target;
 use crate::tiles::Listed;
 use crate::top_k::TopK;
 
-/// A scan begins after a batch of at least so many rows, of whose codes over one in so many passed.
+/// A scan begins after a batch of at least so many rows, if over one match in so many passed both the sieve
+/// and its code. On real text, many of the few that a sieve leaves in the nearest tile pass their codes too.
 const MIN_JUDGED_ROWS: usize = 256;
 const PASSED_ONE_IN: usize = 3;
 /// It ends after this many rows, in case codes do better on the next.
@@ -26,11 +27,13 @@ pub struct StraightScan {
 }
 
 impl StraightScan {
-    /// The codes of a batch of so many `rows` have been scored, and so many `passed`.
-    pub fn note_batch(&mut self, rows: usize, passed: usize) {
+    /// The codes of a batch of so many `rows` have been scored, and so many `passed`. The sieve had
+    /// left those rows of about so many `matches`.
+    pub fn note_batch(&mut self, matches: usize, rows: usize, passed: usize) {
         let is_fair = !std::mem::take(&mut self.has_thinned_batch) && rows >= MIN_JUDGED_ROWS;
         if is_fair {
-            self.rows_left = if passed * PASSED_ONE_IN > rows { SCANNED_ROWS } else { 0 };
+            let is_hard = passed * PASSED_ONE_IN > rows.max(matches);
+            self.rows_left = if is_hard { SCANNED_ROWS } else { 0 };
         }
     }
 

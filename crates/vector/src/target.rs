@@ -78,9 +78,14 @@ impl<'a> Target<'a> {
         }
     }
 
-    /// Whether it has many codes, which seem not to be in memory.
+    /// Whether its codes seem to be in memory, and not only for this search.
+    pub fn has_codes_at_hand(&self) -> bool {
+        self.index.code_tier(self.reader) == Tier::Memory
+    }
+
+    /// Whether it has many codes, which seem not to be.
     pub fn lacks_bulk(&self) -> bool {
-        self.index.directory.has_bulk() && self.index.code_tier(self.reader) != Tier::Memory
+        self.index.directory.has_bulk() && !self.has_codes_at_hand()
     }
 
     /// The bitmap of all its candidates.

@@ -21,7 +21,7 @@ use crate::sieve::{
 use crate::target::Target;
 
 pub const TILE_STRIPS: u32 = 8;
-const STRIP_ROWS: u32 = TILE_ROWS / TILE_STRIPS;
+pub const STRIP_ROWS: u32 = TILE_ROWS / TILE_STRIPS;
 pub const STRIP_WORDS: usize = STRIP_ROWS as usize / 64;
 /// Strips are listed together while they have so many rows left, in so many blocks of codes.
 const MAX_JOINED_ROWS: u32 = 1024;

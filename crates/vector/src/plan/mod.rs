@@ -191,7 +191,7 @@ impl Plan {
         let distances = &mut self.distances[clusters];
         self.listed.iter().zip(&self.measured).for_each(|(&at, &it)| distances[at as usize] = it);
         let mut nearest = Recycled::default();
-        let matches = if target.lacks_bulk() { target.matches } else { self.matches };
+        let matches = if target.has_codes_at_hand() { self.matches } else { target.matches };
         let fewest = (MIN_NEAREST_CLUSTERS * target.matches).div_ceil(matches);
         let most = (distances.len() / CLUSTERS_PER_NEAREST)
             .min(ENOUGH_NEAREST_MATCHES * distances.len() / matches)

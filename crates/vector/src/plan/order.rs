@@ -59,7 +59,7 @@ impl Plan {
                 start += own.len();
             }
             // Codes from the disk or the bucket are read in long runs, and so in the order in which they are stored.
-            let is_reordered = !target.lacks_bulk();
+            let is_reordered = target.has_codes_at_hand();
             if is_reordered {
                 tiles.sort_unstable();
             }

@@ -1,6 +1,5 @@
 //! Searches compared with brute force.
 
-mod cluster_share;
 mod crowded;
 mod exactness;
 mod fixed_rotation;
@@ -8,6 +7,7 @@ pub mod fixture;
 mod large;
 mod long;
 mod needles;
+mod order;
 mod paging;
 mod recall;
 mod refinement;
