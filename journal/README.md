@@ -80,6 +80,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [A row is found by its own vector](own-vector.md)
 - [Pages are exact, and standings are gone](exact-pages.md)
 - [A cheaper search that still tests every row](cheaper-search.md)
+- [The order of tiles, and what a search of millions of real rows costs](order-of-tiles.md)
 - [A cursor for rankings by distance](cursor.md)
 - [How far a search goes](search-effort.md)
 - [Recall that each namespace measures and holds](recall-audits.md)
