@@ -22,24 +22,12 @@ mod tests;
 use std::collections::BTreeMap;
 
 use freshet_model::Name;
-use serde::{Deserialize, Serialize};
 
 pub(crate) use self::table::Note;
+pub use self::table::{LogEnd, Mark};
 use self::table::{Places, Table};
 use crate::roster::Change;
 use crate::{Incarnation, Sponsorship, Standing, View};
-
-/// An epoch, and the first of its slots that is not known to be filled.
-pub type LogEnd = (u32, u64);
-
-/// Says that a log is in the bucket up to some slot, without a gap.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
-    /// Whose log it is.
-    pub namespace: Name,
-    /// How far it goes.
-    pub end: LogEnd,
-}
 
 /// All the marks that a process holds: one table for each node that it has answered for, and its own.
 #[derive(Default)]
@@ -212,11 +200,5 @@ impl Marks {
 
     fn unsettled(&self, node: Incarnation) -> impl Iterator<Item = &Note> {
         self.tables.get(&node).into_iter().flat_map(Table::unsettled)
-    }
-}
-
-impl Note {
-    pub(crate) fn mark(&self) -> &Mark {
-        &self.mark
     }
 }

@@ -8,17 +8,27 @@ use std::collections::BTreeMap;
 use freshet_model::Name;
 use serde::{Deserialize, Serialize};
 
-use super::{LogEnd, Mark};
-
 /// The namespaces of one node whose floors can lag at once. Writes to any more wait for theirs.
 pub(super) const PLACES: usize = 1024;
+
+/// An epoch, and the first of its slots that is not known to be filled.
+pub type LogEnd = (u32, u64);
+
+/// Says that a log is in the bucket up to some slot, without a gap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Whose log it is.
+    pub namespace: Name,
+    /// How far it goes.
+    pub end: LogEnd,
+}
 
 /// What one place holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Note {
     place: u16,
     pub(super) serial: u64,
-    pub(super) mark: Mark,
+    pub(crate) mark: Mark,
     /// The floor has it, or no longer needs it. It is kept for followers until its place is wanted.
     pub(super) is_settled: bool,
     /// Its owner cannot be counted on to raise the floor.

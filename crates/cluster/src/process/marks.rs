@@ -4,12 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_host::vital;
 use freshet_model::Name;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
-use super::Cluster;
 use super::calls::ask;
 use super::messages::{Reply, Request};
 use super::state::{Shared, Trust};
@@ -39,15 +37,15 @@ pub trait Floors: Send + Sync + 'static {
 #[derive(Clone, Copy)]
 pub struct SentMark(Incarnation, u64);
 
-impl Cluster {
-    /// From now on, raises `floors` to the marks that fall due here. Every process must call it once.
-    pub fn raise_floors_with(&self, floors: impl Floors) {
-        let task = vital::task("marks", keep_raising(self.shared.clone(), floors));
-        self.tasks.lock().push(self.shared.host.spawn(task));
-    }
+/// This process's way to marks.
+#[derive(Clone, Copy)]
+pub struct MarksHandle<'a> {
+    pub(super) shared: &'a Shared,
+}
 
+impl MarksHandle<'_> {
     /// Whether this node has sponsors that would hold a mark, and would not all end with its process.
-    pub fn can_send_marks(&self) -> bool {
+    pub fn can_be_sent(self) -> bool {
         let view = self.shared.view.load();
         let Some(me) = view.me.and_then(|me| view.member(me)) else { return false };
         let is_apart = |it: &Member| {
@@ -60,40 +58,39 @@ impl Cluster {
     }
 
     /// Has the roll call for any later ticket carry `mark`, unless that would be of no use.
-    pub fn send_mark(&self, node: Incarnation, mark: Mark) -> Option<SentMark> {
-        let serial =
-            self.can_send_marks().then(|| self.shared.lock().0.marks.put(node, mark))??;
+    pub fn send(self, node: Incarnation, mark: Mark) -> Option<SentMark> {
+        let serial = self.can_be_sent().then(|| self.shared.lock().0.marks.put(node, mark))??;
         Some(SentMark(node, serial))
     }
 
     /// Whether enough sponsors hold the mark for a write to be acknowledged ahead of its floor.
-    pub fn rely_on_mark(&self, SentMark(node, serial): SentMark) -> bool {
+    pub fn rely_on(self, SentMark(node, serial): SentMark) -> bool {
         let state = &mut *self.shared.lock().0;
         let (sponsors, quorum) = state.freshness.counted();
         state.marks.rely_on((node, serial), sponsors, quorum)
     }
 
     /// The floor has reached `mark`, so this node's own marks up to there need no holding.
-    pub fn settle_mark(&self, mark: &Mark) {
+    pub fn settle(self, mark: &Mark) {
         self.shared.lock().0.marks.settle(mark);
     }
 
     /// This node's last tenure of `namespace` will raise its floor no more.
-    pub fn abandon_mark(&self, namespace: &Name) {
+    pub fn abandon(self, namespace: &Name) {
         if self.shared.lock().0.marks.abandon(namespace) {
             self.shared.marks_wanted.notify_one();
         }
     }
 
-    /// The mark of `node`, which is this process or is [fenced](Self::fence). If there is none, a read of the floor
+    /// The mark of `node`, which is this process or is [fenced](crate::Cluster::fence). If there is none, a read of the floor
     /// that is sent after the call shows every write that it has acknowledged.
-    pub fn inherited_mark(&self, node: Incarnation, namespace: &Name) -> Option<LogEnd> {
+    pub fn inherited(self, node: Incarnation, namespace: &Name) -> Option<LogEnd> {
         self.shared.lock().0.marks.unsettled_end(node, namespace)
     }
 
     /// The furthest mark of `node` among those of its sponsors that answer promptly.
-    pub async fn ask_for_mark(&self, node: Incarnation, namespace: &Name) -> Option<LogEnd> {
-        let (shared, view) = (&*self.shared, self.view());
+    pub async fn ask_sponsors(self, node: Incarnation, namespace: &Name) -> Option<LogEnd> {
+        let (shared, view) = (self.shared, self.shared.view.load_full());
         let record = view.roster.sponsorship(node).filter(|_| view.roster.is_on(FORMAT_8));
         let question = &Request::LastMark { node, namespace: namespace.clone() };
         let ask_one = async |sponsor| match ask(shared, sponsor, question, QUESTION_LIMIT).await? {
@@ -187,7 +184,7 @@ pub(super) async fn await_raised(shared: &Shared) {
     let _ = shared.host.timeout(STOP_LIMIT, raised).await;
 }
 
-async fn keep_raising(shared: Arc<Shared>, floors: impl Floors) {
+pub(super) async fn keep_raising(shared: Arc<Shared>, floors: impl Floors) {
     let mut pause = FIRST_PAUSE;
     loop {
         if !shared.lock().0.marks.has_work() {
@@ -233,7 +230,7 @@ async fn raise_due(shared: &Shared, floors: &impl Floors) -> bool {
     due.rotate_left(first);
     let has_failed = &std::sync::OnceLock::new();
     let raise = |(node, note): (Incarnation, Note)| async move {
-        if has_failed.get().is_none() && floors.raise(node, note.mark()).await {
+        if has_failed.get().is_none() && floors.raise(node, &note.mark).await {
             shared.lock().0.marks.on_raised(node, &note);
         } else {
             let _ = has_failed.set(());

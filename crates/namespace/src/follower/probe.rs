@@ -26,6 +26,7 @@ use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Doubt};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Aspect, Head};
+use freshet_storage::lineage::marks::marked_end;
 use freshet_storage::log::{MAX_PEEKED_ENTRIES, Onward, Peeked, Record};
 use freshet_storage::position::Position;
 use futures::FutureExt;
@@ -181,7 +182,7 @@ impl Prober {
             async { if head.epoch > epoch { Box::pin(look(head.epoch)).await } else { Ok(None) } };
         let (later_head, filled_later, other_mark) =
             futures::try_join!(self.read_head(), look_again, self.ask_for_mark(other_owner))?;
-        let marked = other_mark.or(mark).and_then(|(node, end)| head.beyond_stored_end(node, end));
+        let marked = other_mark.or(mark).and_then(|(node, end)| marked_end(&head, node, end));
         let filled = [filled, filled_later, marked].into_iter().flatten();
         Ok((log, later_head, filled.fold(head.stored_end(), Position::max)))
     }
@@ -192,7 +193,8 @@ impl Prober {
         owner: Option<Incarnation>,
     ) -> Result<Option<(Incarnation, LogEnd)>, Error> {
         let (Some(owner), replica) = (owner, &self.knowledge.replica) else { return Ok(None) };
-        let end = Box::pin(replica.context().cluster.ask_for_mark(owner, replica.name())).await;
+        let end =
+            Box::pin(replica.context().cluster.marks().ask_sponsors(owner, replica.name())).await;
         Ok(end.map(|end| (owner, end)))
     }
 

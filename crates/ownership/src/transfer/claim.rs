@@ -28,6 +28,7 @@ use freshet_search::Purpose;
 use freshet_storage::errors::{not_found, report_damage, unavailable, unreachable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::current_head::note_used;
+use freshet_storage::lineage::marks::marked_end;
 use freshet_storage::lineage::newer_objects::check_epoch_is_new;
 use freshet_storage::log::{Replay, Room, short_of_memory};
 use freshet_storage::paths;
@@ -159,7 +160,7 @@ pub(crate) async fn take(
         unserved.note(name, &head);
     }
     // The fence may have brought a mark that no floor has yet. From here on the head has it.
-    let mark = |node| found.beyond_stored_end(node, context.cluster.inherited_mark(node, name)?);
+    let mark = |node| marked_end(&found, node, context.cluster.marks().inherited(node, name)?);
     head.applied = head.applied.max(found.owner.and_then(mark));
     head.name = Some(name.clone());
     head.origin.get_or_insert(head.token);

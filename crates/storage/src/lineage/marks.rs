@@ -27,22 +27,20 @@ impl Floors for BucketFloors {
 
 async fn raise(bucket: &Bucket, node: Incarnation, mark: &Mark) -> Result<(), Error> {
     let Some(saved) = read_current_head(bucket, &mark.namespace).await? else { return Ok(()) };
-    let Some(applied) = saved.head.beyond_stored_end(node, mark.end) else { return Ok(()) };
+    let Some(applied) = marked_end(&saved.head, node, mark.end) else { return Ok(()) };
     metrics::counter!("freshet_floors_raised_to_marks_total").increment(1);
     let floor = Floor { applied, ..Floor::of(&saved.head) };
     SavedFloor::default().raise(bucket, &mark.namespace, floor).await
 }
 
-impl Head {
-    /// Where a mark of `node` shows the log to `end`, if that is news.
-    ///
-    /// Once the head has another owner, it is not. A release or a handover records the log's end, and a claim has
-    /// gone by every mark that a write rests on. Any other may be that of a late entry, in place of lost seals.
-    pub fn beyond_stored_end(&self, node: Incarnation, end: LogEnd) -> Option<Position> {
-        let end = Position { epoch: Epoch(end.0), slot: Slot(end.1) };
-        let is_current = self.owner == Some(node) && self.epoch == end.epoch;
-        (is_current && end > self.stored_end()).then_some(end)
-    }
+/// Where a mark of `node` shows the log to `end`, if that is news to a reader of `head`.
+///
+/// Once the head has another owner, it is not. A release or a handover records the log's end, and a claim has
+/// gone by every mark that a write rests on. Any other may be that of a late entry, in place of lost seals.
+pub fn marked_end(head: &Head, node: Incarnation, end: LogEnd) -> Option<Position> {
+    let end = Position { epoch: Epoch(end.0), slot: Slot(end.1) };
+    let is_current = head.owner == Some(node) && head.epoch == end.epoch;
+    (is_current && end > head.stored_end()).then_some(end)
 }
 
 impl From<Position> for LogEnd {

@@ -119,7 +119,7 @@ impl FloorKeeper {
         let shared = context.clone();
         context.host.detach(async move {
             run(&shared, &name, first, inherited_end, wishes, report).await;
-            shared.cluster.abandon_mark(&name);
+            shared.cluster.marks().abandon(&name);
         });
         Self { context, wanted, progress, first_gap: watch::Sender::new(epoch.start()) }
     }
@@ -311,7 +311,7 @@ async fn run(
         // This leaves the next write twice as long as this one took.
         let mut pause = MAX_LAG.saturating_sub((host.now() - began) * 3);
         if is_saved {
-            cluster.settle_mark(&Mark { namespace: name.clone(), end: floor.applied.into() });
+            cluster.marks().settle(&Mark { namespace: name.clone(), end: floor.applied.into() });
         } else if is_last {
             return;
         } else {

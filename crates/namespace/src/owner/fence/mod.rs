@@ -179,12 +179,12 @@ impl Fence {
     async fn confirm_entry(&self, position: Position, is_checked: bool) -> Result<(), Error> {
         let (cluster, end) = (&self.context().cluster, position.next());
         let mark = || Mark { namespace: self.replica.name().clone(), end: end.into() };
-        let sent = is_checked.then(|| cluster.send_mark(self.incarnation, mark())).flatten();
+        let sent = is_checked.then(|| cluster.marks().send(self.incarnation, mark())).flatten();
         // Before the proof, this could be an entry in place of lost seals. The floor would then
         // refuse the true head, which records an earlier end.
         self.prove_unreplaced().await?;
         self.floor.note_log_end(end);
-        let sent = sent.filter(|it| cluster.rely_on_mark(*it));
+        let sent = sent.filter(|it| cluster.marks().rely_on(*it));
         let may_lag = sent.is_some() && self.floor.reach(Needed::Settings).await.is_ok();
         // The floor's keeper may have met a loss, and have repaired what the check then read.
         if !may_lag || self.floor.has_gone_back() {

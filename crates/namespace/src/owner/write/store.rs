@@ -35,7 +35,8 @@ pub(super) async fn store(
     (body, encryption): (Bytes, &Encryption),
 ) -> Result<(), Error> {
     let Context { host, cluster, .. } = &*tenure.context;
-    let (began, pause, has_mark) = (host.now(), cluster.last_pause(), cluster.can_send_marks());
+    let (began, pause, has_mark) =
+        (host.now(), cluster.last_pause(), cluster.marks().can_be_sent());
     // Taken now, since our own entry is in whichever store the endpoint leads to.
     let previous = tenure.floor.last_stored();
     let marker = tenure.context.persist(|| collector.ensure_marker());
