@@ -14,10 +14,10 @@ Swaps are serial, so under load that was one and a half round trips more.
 | The floor after the PUTs | 446-459; 582-598 | 65 | reported | what there was |
 | Two keys alone | 223; 262 | 55 | silent for a second | [tried, and undone](bugs/lost_last_entry.md) |
 | A *witness*: a third copy of each entry, swapped into one of the process's own keys | 229-246; 266-340 | 81 | repaired | [a prototype](prototypes/witness.patch), for `78f40ed8` |
-| **Marks: the roll call tells the sponsors how far the log goes** | below | 57 | reported | chosen |
+| **Marks: the roll call tells the sponsors how far the log goes** | [below](#measured) | 55 | reported | chosen |
 
 The first and third rows are from one study, at 4,000 batches a second. The witness also survives the death of every process. But it puts several tenants' rows in one object, which erasure must then chase, and every reader of a floor must read it too.
-Its prototype has 530 lines, and its author expected twice that. The marks have about 600, and no stored form.
+Its prototype has 530 lines, and its author expected twice that. The marks have about 900, so they are hardly smaller. But they add no stored form, no request for a rewritten key, and nothing that erasure must find.
 
 ## Decisions
 
@@ -39,6 +39,28 @@ Its prototype has 530 lines, and its author expected twice that. The marks have 
 - **Choosing the floor, and then waiting for a store that takes one write a second.** Each floor was a second old when it landed, so every write found it late and waited again. The keeper now waits first.
 - **A first model with a state for each holder's swap** did not finish. A holder now forgets its mark as soon as it may, which is the worst case.
 - **The first test of a follower's question** passed with the question left out, since another entry was in doubt. The planted bug showed that.
+
+## Measured
+
+Everything shared three cores, on a machine whose load average was about 85. The bucket took 100-200 ms. Neither build had LTO. **The headline itself was not run.**
+
+| `freshet bench` | Before: p50; p99, ms | After |
+|---|---|---|
+| `writes --write-rate 1000 --dimensions 768`, three runs each in turn | 451-459; 590-614 | **221-223; 260-274** |
+| `writes --write-rate 500`, with 1% of requests taking a second | 451; 729 | 223; **459**, and 541 with an earlier draft |
+
+So the target of 450 ms with slow requests is **missed**. A hedge goes after 200 ms and takes up to 200 more, a batch waits up to 45 for its entry, and about one write in six is behind some hedge. That leaves no room.
+
+| `spread-writes --scale 0.25`, one run each | Before: p50; p99 | PUTs; GETs a second | Dollars a month | After | PUTs; GETs | Dollars |
+|---|---|---|--:|---|---|--:|
+| One namespace | 438; 582 | 60; 78 | 874 | 217; 252 | 55; 100 | 829 |
+| 5 | 459; 631 | 146; 133 | 2,058 | 244; 377 | 122; 190 | 1,807 |
+| 50 | 565; 1,049 | 316; 330 | 4,502 | 401; 893 | 290; 460 | 4,298 |
+
+**The bill falls by only 5-12%.** Two keys are most of it, and a floor that follows within a second saves little where entries are half a second apart.
+A lone write still takes eight PUTs: a marker, two keys, a floor, a segment, its receipts, the head and a floor again. The last floor must come before the log is collected, so it was left.
+
+**The p99 of 1.3-1.8 s at 768 dimensions was not reproduced,** so its cause is not known. The emulator syncs each body of 1 MiB or more, which was the first suspect. But with entries of 1.4 MB, the p99 was 328 ms with the bucket on a drive, and 307 in memory.
 
 ## What is given back
 
