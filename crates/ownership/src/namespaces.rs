@@ -149,6 +149,11 @@ impl Namespaces {
         }
     }
 
+    /// Notes that a load balancer sent a request for `name` to `node`. If it keeps doing so, the namespace moves there.
+    pub fn note_entrance(&self, name: &Name, node: Incarnation) {
+        self.registry.entrances.lock().note(name, node, self.registry.context.host.now());
+    }
+
     /// Starts following `name` in the background, unless this node owns or follows it already.
     /// That lasts through changes of `owner`, until it is ended or this node becomes the owner.
     pub fn follow(&self, name: &Name, owner: Incarnation) {

@@ -20,11 +20,17 @@ pub struct Limits {
     pub max_body_bytes: u64,
     /// Whether a change is refused unless it has an `Idempotency-Key`.
     pub requires_idempotency_key: bool,
+    /// Whether a busy namespace moves to the node that its requests come in by.
+    pub follows_load_balancer: bool,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { max_body_bytes: 512_000_000, requires_idempotency_key: false }
+        Self {
+            max_body_bytes: 512_000_000,
+            requires_idempotency_key: false,
+            follows_load_balancer: false,
+        }
     }
 }
 

@@ -111,6 +111,13 @@ pub struct NodeArguments {
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1)]
     #[arg(default_value_t = false, default_missing_value = "true")]
     require_idempotency_key: bool,
+    /// Move each busy namespace to the node that its requests are sent to.
+    // It saves those requests a hop between nodes. It is off because a client that knows only one node would gather
+    // its namespaces there. Turn it on behind a load balancer that hashes the namespace. See journal/short-path.md.
+    #[arg(long, env = "FRESHET_FOLLOW_LOAD_BALANCER", value_name = "BOOL")]
+    #[arg(action = clap::ArgAction::Set, num_args = 0..=1)]
+    #[arg(default_value_t = false, default_missing_value = "true")]
+    follow_load_balancer: bool,
     /// The most threads that serve connections and run brief searches [default: --threads].
     #[arg(long, env = "FRESHET_NETWORK_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
     network_threads: Option<u16>,
@@ -199,6 +206,7 @@ impl NodeArguments {
         let limits = Limits {
             max_body_bytes: self.max_body,
             requires_idempotency_key: self.require_idempotency_key,
+            follows_load_balancer: self.follow_load_balancer,
         };
         let records = self.audit.settings(config.name.clone());
         let cluster = ClusterConfig { grace: self.grace, sponsors, ..config };

@@ -4,7 +4,7 @@ use freshet_local::{Client, KeyKind};
 use futures::future::join_all;
 use serde_json::json;
 
-use crate::fixture::{Cluster, owner_of, until_true};
+use crate::fixture::{Cluster, owner_of, pause, until_true};
 use crate::table::Table;
 
 /// The node that placement prefers for the name "followed". Every build hashes names alike.
@@ -41,6 +41,28 @@ async fn counter(client: &Client, wanted: &[&str]) -> u64 {
     let mut lines = str::from_utf8(&page).unwrap().lines().filter(|it| !it.starts_with('#'));
     let line = lines.find(|line| wanted.iter().all(|part| line.contains(part)));
     line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
+}
+
+#[tokio::test]
+async fn a_busy_namespace_moves_to_the_node_that_its_requests_come_in_by_and_stays_there() {
+    let cluster = Cluster::start(3, &["--follow-load-balancer"]).await;
+    let mut table = Table::new("followed", 8);
+    table.upsert(&cluster.client(0), 0..10, 1).await;
+    for entrance in [0, 1] {
+        let (client, name) = (cluster.client(entrance), format!("node-{entrance}"));
+        until_true("the namespace has moved", async || {
+            join_all((0..40).map(|_| table.check(&client))).await;
+            owner_of(&table.name, &client).await == name
+        })
+        .await;
+        table.upsert(&client, 0..10, 2 + entrance as u64).await;
+        // Its name would put it on another node, and the controller looks once a second.
+        for _ in 0..30 {
+            pause(100).await;
+            assert_eq!(owner_of(&table.name, &client).await, name);
+        }
+    }
+    table.check(&cluster.client(2)).await;
 }
 
 #[tokio::test]

@@ -15,7 +15,7 @@ use std::time::Duration;
 use freshet_cache::Load;
 use freshet_cluster::{Incarnation, Role, View};
 use freshet_host::Instant;
-use freshet_model::Error;
+use freshet_model::{Error, Name};
 use freshet_namespace::is_handing_parts_over;
 
 use self::survey::{Surveyed, survey};
@@ -281,7 +281,7 @@ impl Tick {
         let needs_nothing = unused >= REST_AFTER
             && !record.is_pinned
             && !record.is_leaving
-            && self.view.preferred(owned.name()).map(|it| it.incarnation) == self.view.me
+            && self.home(owned.name()) == self.view.me
             && replica.lowest_recall().is_none_or(|recall| recall >= 1.0)
             && replica.read(|it| it.tail.is_empty() && it.documents.existing().is_ok()) == Ok(true);
         let until_idle = self.registry.context.settings.idle_release.saturating_sub(unused);
@@ -314,7 +314,7 @@ impl Tick {
         let me = owned.owner.tenure().incarnation;
         // This runs for thousands of namespaces, of which most are alone and where they belong.
         let is_alone = plan.demanded().max(pinned) < 2 && plan.followers().next().is_none();
-        let is_home = || view.preferred(owned.name()).is_some_and(|it| it.incarnation == me);
+        let is_home = || self.home(owned.name()) == Some(me);
         let needs_peers = !is_alone || node != Node::Willing || !is_home();
         let peers = if needs_peers { self.peers(owned, plan) } else { Vec::new() };
         let condition = match owned.owner.replica().read(|state| state.documents.existing().is_ok())
@@ -341,12 +341,22 @@ impl Tick {
         })
     }
 
+    /// The node that ranks first for `name`: the one that its requests come in by, or else the one that its name picks.
+    fn home(&self, name: &Name) -> Option<Incarnation> {
+        let entrance = self.registry.entrances.lock().of(name, self.now);
+        let entrance = entrance.and_then(|it| self.view.member(it)).filter(|it| it.weight > 0);
+        entrance.or_else(|| self.view.preferred(name)).map(|it| it.incarnation)
+    }
+
     fn peers(&self, owned: &Owned, plan: &Plan) -> Vec<Peer<'_>> {
         let peer =
             |node, zone, rank| Peer { node, zone, rank, standing: plan.standing(node, self.now) };
         let mut peers = Vec::new();
         let mut rank = Rank::Higher;
-        for member in self.view.ranked(owned.name(), Role::Node) {
+        let (home, mut ranked) =
+            (self.home(owned.name()), self.view.ranked(owned.name(), Role::Node));
+        ranked.sort_by_key(|member| Some(member.incarnation) != home);
+        for member in ranked {
             if member.incarnation == owned.owner.tenure().incarnation {
                 rank = Rank::Lower;
             } else {

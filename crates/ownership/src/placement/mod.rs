@@ -13,12 +13,14 @@
 
 mod decide;
 mod demand;
+mod entrances;
 mod followed;
 mod messages;
 mod plan;
 mod standby;
 
 pub(crate) use self::decide::{Action, Condition, Facts, Node, Peer, Rank, Recency, decide};
+pub(crate) use self::entrances::Entrances;
 pub(crate) use self::followed::{Followed, Room};
 pub(crate) use self::messages::{Assignment, Duty, NodeLoad, Orders, Reports, Usage, density};
 pub use self::messages::{BUSY_SEARCH_DELAY, ReplicaSet};

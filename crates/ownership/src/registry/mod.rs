@@ -42,7 +42,7 @@ use futures::future::Shared;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 
-use crate::placement::{Assignment, Followed};
+use crate::placement::{Assignment, Entrances, Followed};
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::listing_check::Lister;
 use crate::registry::owned::Owned;
@@ -91,6 +91,7 @@ pub(crate) struct Registry {
     /// Its lock may be held while that of `held` is taken, and never the other way round.
     pub followed: RwLock<Followed>,
     pub followers: Followers,
+    pub entrances: Mutex<Entrances>,
     is_stopping: AtomicBool,
     /// The cores that all the replicas here keep busy.
     pub busy_cores: Mutex<f64>,
@@ -114,6 +115,7 @@ impl Registry {
         Arc::new_cyclic(|registry| Self {
             followers: Followers::new(&context, upstream(registry.clone())),
             released_heads: ReleasedHeads::new(&context),
+            entrances: Mutex::new(Entrances::new(context.settings.idle_release)),
             lister: Lister::new(context.clone()),
             places: Places::within(context.settings.max_open_namespaces),
             context,

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_api as api;
-use freshet_cluster::{Cluster, Standing};
+use freshet_cluster::{Cluster, Incarnation, Standing};
 use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, apart};
 use freshet_model::request::QueryRequest;
@@ -149,6 +149,23 @@ impl Owner {
             reply.news = self.news(&work);
         }
         outcome
+    }
+
+    /// Notes which `node` a client had sent a `request` to that got this `reply`.
+    pub(crate) fn note_entrance(
+        &self,
+        request: &Request,
+        reply: &Reply,
+        node: impl FnOnce() -> Option<Incarnation>,
+    ) {
+        // Names that do not exist would fill the table, and no load balancer knows the parts of a query.
+        if self.limits.follows_load_balancer
+            && reply.status == 200
+            && matches!(request.operation, Operation::Query | Operation::Write)
+            && let Some(node) = node()
+        {
+            self.namespaces.note_entrance(&request.name, node);
+        }
     }
 
     /// `None` if the namespace has no followers, and the router does not think so either.

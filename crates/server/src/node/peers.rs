@@ -85,6 +85,9 @@ impl Node {
             Err(error) => return Some(Outcome::from(error).encode()),
         };
         let outcome = self.owner().attempt(&request, attempt, now).await;
+        if let Outcome::Replied(reply) = &outcome {
+            self.owner().note_entrance(&request, reply, || attempt.holders[0]);
+        }
         let packed = packed::is_query(&body).then(|| packed::pack_answer(&outcome)).flatten();
         Some(packed.unwrap_or_else(|| outcome.encode()))
     }

@@ -138,6 +138,7 @@ impl Router {
             }
             metrics::counter!("freshet_router_retries_total").increment(1);
         };
+        self.owner.note_entrance(request, &reply, || cluster.view().me);
         if is_query { self.gate.pass_back(request, reply, host.now()) } else { reply }
     }
 
