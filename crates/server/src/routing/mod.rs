@@ -185,7 +185,7 @@ impl Router {
         let namespaces = &self.owner.namespaces;
         // A newcomer's sweep opens namespaces only to find that they have owners.
         let is_here = |_: &_| {
-            namespaces.owns(name) || namespaces.is_likely_owner(name) && !self.is_newcomer()
+            namespaces.is_likely_owner(name) && (!self.is_newcomer() || namespaces.owns(name))
         };
         let here = || view.me.filter(is_here);
         let guess =

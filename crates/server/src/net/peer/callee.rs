@@ -54,11 +54,9 @@ pub(in crate::net) async fn accept(
         return None;
     };
     let outbox = Outbox::new(called.host.clone());
-    let (threads, (running, heard, is_membership)) = (called.threads.clone(), Default::default());
+    let (running, heard, is_membership) = Default::default();
     let link = Arc::new(Link { called, outbox, running, heard, is_membership });
-    let serve = link.clone().serve(io);
-    let priority = move || Priority::of_peer(link.is_membership.load(Relaxed));
-    Some(threads.spawn_with(priority, serve).boxed())
+    Some(link.spawn(link.clone().serve(io)).boxed())
 }
 
 struct Link {
@@ -74,14 +72,24 @@ struct Link {
 impl Link {
     async fn serve(self: Arc<Self>, io: Box<dyn Io>) {
         let (reading, writing) = tokio::io::split(io);
+        let link = self.clone();
+        let writer = self.spawn(async move { drop(link.outbox.write(writing).await) });
         tokio::select! {
             biased;
-            _ = Dormant::new(self.read(reading)) => {}
-            _ = Dormant::new(self.outbox.write(writing)) => {}
+            _ = self.read(reading) => {}
+            _ = writer.fallible() => {}
             () = Dormant::new(self.fall_silent()) => {}
         }
         let running = std::mem::take(&mut *self.running.lock());
         drop(running);
+    }
+
+    /// Starts the task that reads the link, or the one that writes it.
+    fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) -> Task<()> {
+        let link = self.clone();
+        self.called
+            .threads
+            .spawn_with(move || Priority::of_peer(link.is_membership.load(Relaxed)), task)
     }
 
     async fn fall_silent(&self) {
@@ -163,6 +171,11 @@ impl Link {
         };
         let is_membership = service == Service::Cluster;
         self.is_membership.store(is_membership, Relaxed);
+        // A roll call or a ping is answered at once, and so needs no task. Any other is polled again by its own.
+        let mut run = Box::pin(run);
+        if is_membership && run.as_mut().now_or_never().is_some() {
+            return;
+        }
         // Locked first, so that the task cannot remove its entry before it is there.
         let mut running = self.running.lock();
         running.insert(

@@ -60,19 +60,12 @@ impl NetworkThreads {
     }
 
     /// Starts a task, whose `priority` may change. Dropping its handle cancels it.
-    pub(super) fn spawn_with(
+    pub(super) fn spawn_with<T: Send + 'static>(
         &self,
         priority: impl Fn() -> Priority + Send + Sync + 'static,
-        task: impl Future<Output = ()> + Send + 'static,
-    ) -> Task<()> {
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
         self.0.spawn(move |_| priority().into(), task)
-    }
-
-    /// The same, for the calling end of a link. It sends once the requests that have come are read, so
-    /// that those for one peer share a write.
-    pub(super) fn spawn_link(&self, task: impl Future<Output = ()> + Send + 'static) -> Task<()> {
-        let priority = |has_replies| if has_replies { Priority::Begun } else { Priority::Arrival };
-        self.0.spawn(move |is_from_socket| priority(is_from_socket).into(), task)
     }
 
     /// The same, for a client's connection. One that `is_in_a_crowd` waits for those that are open.

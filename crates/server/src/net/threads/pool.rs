@@ -91,11 +91,11 @@ impl Pool {
     }
 
     /// `place` is asked each time that the task becomes ready, and told whether a socket has woken it.
-    pub fn spawn(
+    pub fn spawn<T: Send + 'static>(
         self: &Arc<Self>,
         place: impl Fn(bool) -> Place + Send + Sync + 'static,
-        future: impl Future<Output = ()> + Send + 'static,
-    ) -> Task<()> {
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
         let pool = self.clone();
         let schedule =
             move |task| pool.add(|agenda| agenda.add_task(task, place(IS_POLLING.get())));
