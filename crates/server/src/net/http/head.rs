@@ -8,11 +8,20 @@ use http::request::Parts as Head;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, Version};
 use httparse::{Header, Status};
 
-use super::MAX_HEAD_BYTES;
-use super::NoRequest::{self, Malformed, TooLarge};
+use self::NoRequest::{Malformed, TooLarge};
 use super::framing::{Framing, number};
 
+/// Bounds a request's head, and each read of a body.
+pub(super) const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_HEADERS: usize = 100;
+
+/// Why there is no further request.
+#[derive(Debug, PartialEq, Eq)]
+pub(in crate::net) enum NoRequest {
+    Ended,
+    Malformed,
+    TooLarge,
+}
 
 /// How a request is to be read and answered. The default is for one that could not be read.
 #[derive(Debug, Default, PartialEq, Eq)]

@@ -24,13 +24,12 @@ use hyper::body::{Body, Frame, SizeHint};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use self::framing::Framing;
-use self::head::Terms;
+pub(super) use self::head::NoRequest;
+use self::head::{MAX_HEAD_BYTES, Terms};
 use super::Io;
 use super::probe::{Lead, SocketProbe};
 use super::threads::Lookout;
 
-/// Bounds a request's head, and each read of a body.
-const MAX_HEAD_BYTES: usize = 64 << 10;
 /// A connection's usual buffer. No more than this is read ahead of what has been asked for.
 const BUFFER_BYTES: usize = 8 << 10;
 const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
@@ -50,14 +49,6 @@ pub(super) struct Http {
     lead: Arc<Lead>,
     /// How many bytes of the next reply have gone ahead of it.
     led_bytes: usize,
-}
-
-/// Why there is no further request.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum NoRequest {
-    Ended,
-    Malformed,
-    TooLarge,
 }
 
 impl Http {
