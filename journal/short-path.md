@@ -59,8 +59,11 @@ Two clusters ran over the same seconds, on the same ten cores. Latencies say lit
 | A tenth of the headline's rows: 2 nodes, 5,000 queries and 1,000 batches a second | 528 | 499 |
 
 That is one pair of runs each, with 13% and 5% saved. The steps were not timed apart, since a build took seven minutes and two runs differ by more than one step gains. By the profiles before and after,
-in points of the network threads' time, they gained about: HTTP 4, packing 3.5, one check of the key 0.5, and the futures 1. Steps 6 and 7 were not timed at all.
-A release build gains less, since link-time optimisation removes some of the same calls: it took 406 µs on the second load before any of this.
+in points of the network threads' time, they gained about: HTTP 4, packing 3.5, one check of the key 0.5, and the futures 1. Step 6 was not timed.
+
+A later build had all seven, and also other changes, such as the marks in roll calls. Against the same first build it took 259 and 248 µs on ten-row namespaces, against 290 and 279, **but 487 against 494 on the second load**.
+Beside the build with 1-5 it took 267 against 264 on the first. So step 7 shows no gain, and **the gain on the headline is between 1 and 5%, far from the aim.**
+A release build probably gains less, since link-time optimisation removes some of the same calls: it took 406 µs on the second load before any of this.
 
 ## What was not built
 **One loop for each core, with a query as a plain call.** The profile gives the agenda, the tasks and their wakers 3-4 points, and waking the search threads about 1. The rest is code that a loop would run too.
