@@ -39,6 +39,9 @@ const FIRST_UPGRADE: u64 = 7;
 /// In one seed of so many, from that one on, a model makes the vectors.
 const EMBEDDING_PERIOD: u64 = 3;
 const FIRST_EMBEDDING: u64 = 1_000_000;
+/// In another, rows have JSON and numbers that widen, and requests have guards and subqueries.
+const METADATA_PERIOD: u64 = 3;
+const FIRST_METADATA: u64 = 1_000_000;
 /// In one seed of so many, namespaces are spread over several nodes.
 pub const SPREADING_PERIOD: u64 = 5;
 /// The first of those seeds.
@@ -62,6 +65,13 @@ pub struct Failure {
     pub reason: String,
 }
 
+fn with_metadata(mut plan: Plan) -> Plan {
+    plan.shape.has_metadata = plan.has_room_for_filters();
+    // An attribute that is an int in one namespace and a float in another cannot be queried across them.
+    plan.shape.has_weight = plan.shape.has_metadata && !plan.has_queries_across;
+    plan
+}
+
 /// Runs one seed on this thread.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     let counters = Counters::default();
@@ -74,6 +84,8 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         let is_upgraded = seed % UPGRADES_PERIOD == FIRST_UPGRADE;
         let embeds = seed >= FIRST_EMBEDDING && seed % EMBEDDING_PERIOD == 1 && !is_upgraded;
         let plan = Plan { embeds, ..plan };
+        let has_metadata = seed >= FIRST_METADATA && seed % METADATA_PERIOD == 2 && !is_upgraded;
+        let plan = if has_metadata { with_metadata(plan) } else { plan };
         tracing::info!(?plan, "drawn");
         if is_upgraded {
             upgrade::found_without_newest_feature(&world, &plan).await;
