@@ -152,6 +152,8 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Damaged key files, and who else is on loopback](access.md)
 - [Listing, revoking and limiting keys](key-lifecycle.md)
 - [A tenant is an id](tenant-ids.md)
+- [Tokens that carry a filter](filter-tokens.md)
+- [Embedding and reranking](embedding.md)
 - [One record for each request: the audit log, usage and slow queries](request-records.md)
 - [Usage is counted at the commit, and each row's size is stored](usage-at-the-commit.md)
 - [Ties and scores in a fusion, half floats in the log, and three assumptions about stores](fusion-ties-and-small-gaps.md)
