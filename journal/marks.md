@@ -60,7 +60,26 @@ So the target of 450 ms with slow requests is **missed**. A hedge goes after 200
 **The bill falls by only 5-12%.** Two keys are most of it, and a floor that follows within a second saves little where entries are half a second apart.
 A lone write still takes eight PUTs: a marker, two keys, a floor, a segment, its receipts, the head and a floor again. The last floor must come before the log is collected, so it was left.
 
-**The p99 of 1.3-1.8 s at 768 dimensions was not reproduced,** so its cause is not known. The emulator syncs each body of 1 MiB or more, which was the first suspect. But with entries of 1.4 MB, the p99 was 328 ms with the bucket on a drive, and 307 in memory.
+**The cause of the p99 of 1.3-1.8 s at 768 dimensions was not found.** The emulator syncs each body of 1 MiB or more, which was the first suspect. But with entries of 1.4 MB, the p99 was 328 ms with the bucket on a drive, and 307 in memory.
+
+A long tail came only with a large namespace that was being merged, in `hot-768 --query-rate 20 --write-rate 500 --rows-per-batch 10`. That load takes all of the three cores, so these runs show little:
+
+| Build | p50; p99, ms |
+|---|---|
+| Before | 479; 877 |
+| An early draft of the marks alone | 248; 487 |
+| The marks, with that hour's other changes | 356, with 2% refused for a full backlog; then 250; 2,130 |
+
+In the last run, writes and queries were slow for about five seconds, and it was not traced. Repeat it on cores that are not full.
+
+## Checks
+
+| | |
+|---|---|
+| [`marks.pml`](../model/README.md#marks), one write | It holds in 0.3 million states, 7.1 million with a change of sponsors, 10.2 million with any quorum, and 1.9 million with a follower. All 13 planted mistakes are found. A search with two writes and a follower did not finish |
+| Seeds 72,000,000-72,000,399 | All pass. In 19 claims the floor lacked an applied entry, and only the mark showed it |
+| Seeds from 71,000,000, on a draft | None failed in 90 minutes of CPU. The run was stopped, so they were not counted |
+| Planted bugs | Four were seen to fail their stories. `claim-ignores-mark` got past the seeds of 200 s, and has been given a story. Neither that story nor the one of `probe-asks-no-sponsor` has been run with its bug |
 
 ## What is given back
 
