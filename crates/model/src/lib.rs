@@ -5,7 +5,6 @@
 
 mod batch;
 mod computed;
-mod derived;
 mod document;
 mod encryption;
 mod error;
@@ -28,7 +27,6 @@ mod worth;
 
 pub use batch::*;
 pub use computed::*;
-pub use derived::{Derivations, Source};
 pub use document::*;
 pub use encryption::{CustomerKey, Encryption};
 pub use error::*;
@@ -40,6 +38,7 @@ pub use outcome::*;
 pub use properties::*;
 pub use query::*;
 pub use recall::*;
+pub use request::derived::{Derivations, Source};
 pub use schema::*;
 pub use score::*;
 pub use select::{Select, Selected, Stage};

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use freshet_governor::{hold, spend};
 use serde::{Deserialize, Serialize};
 
-use crate::request::limits::MAX_SELECTED_VALUES;
 use crate::term::cast;
 use crate::{Aggregate, Error, Field, Filter, Output, Query, Scalar, ScalarType, refuse};
 
+/// The values that a request's subqueries select together: about as many as it could list by itself.
+pub const MAX_SELECTED_VALUES: usize = 1_000_000;
 /// Roughly what it takes to copy a value into a filter.
 const VALUE_NANOS: u64 = 20;
 

@@ -3,10 +3,10 @@
 use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
+use super::derived::derive;
 use super::limits::{MAX_ATTRIBUTE_NAME_BYTES, MAX_PATHS};
-use super::schema_change::add_attribute;
-use super::{Declaration, DeclaredType, Operations, excerpt};
-use crate::derived::derive;
+use super::new_attribute::add_attribute;
+use super::{Declaration, DeclaredType, excerpt};
 use crate::{
     Attribute, AttributeId, Error, Field, Filter, Float, Guard, Patch, Scalar, ScalarType, Schema,
     Source, ValueType, refuse,
@@ -69,23 +69,6 @@ pub(super) fn guards_of_widening(schema: &Schema, known: usize) -> impl Iterator
         ));
         Some(Guard { filter, refusal })
     })
-}
-
-impl Operations {
-    /// Widens the attribute `name` if a value needs that, unless this very write declares its type.
-    pub(super) fn widen_for_values(
-        &self,
-        schema: &mut Arc<Schema>,
-        name: &str,
-    ) -> Result<(), Error> {
-        widen_if(schema, name, |wide| {
-            let columns = self.tables().filter_map(|table| table.find(name));
-            let mut values = columns.flat_map(|column| column.values());
-            let declared = || self.declaration(name).and_then(|it| it.declared_type);
-            values.any(|it| it.inferred_type() == Some(wide))
-                && !matches!(declared(), Some(DeclaredType::Value(_)))
-        })
-    }
 }
 
 impl Declaration {

@@ -54,8 +54,7 @@ pub const MAX_JSON_DEPTH: usize = 32;
 pub const MAX_PATHS: usize = 64;
 /// The `$select`s in a request, each of which may cost as much as an aggregate.
 pub const MAX_SELECTS: usize = 32;
-/// The values that they select together: about as many as a request could list by itself.
-pub const MAX_SELECTED_VALUES: usize = 1_000_000;
+pub use crate::select::MAX_SELECTED_VALUES;
 /// `And`, `Or`, `Not` and `$select` inside one another.
 pub const MAX_FILTER_DEPTH: usize = 32;
 /// Comparisons and connectives in a filter, each of which may cost a pass over the namespace.

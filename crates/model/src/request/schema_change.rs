@@ -5,9 +5,8 @@
 use std::sync::Arc;
 
 use super::deriving::{check_is_no_path, was_widened_from, widen_if};
-use super::limits::{
-    MAX_ATTRIBUTES, MAX_ATTRIBUTES_EVER, MAX_VECTORS, MAX_VECTORS_EVER, MAX_VECTORS_OF_ONE_NAME,
-};
+use super::limits::{MAX_VECTORS, MAX_VECTORS_EVER, MAX_VECTORS_OF_ONE_NAME};
+use super::new_attribute::add_attribute;
 use super::settling::STAND_IN_METRIC;
 use super::table::Column;
 use super::{Declaration, DeclaredType, Literal, Operations, VECTOR, unsupported};
@@ -187,6 +186,17 @@ impl Operations {
         schema.check_metric(declaration.metric)
     }
 
+    /// Widens the attribute `name` if a value needs that, unless this very write declares its type.
+    fn widen_for_values(&self, schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {
+        widen_if(schema, name, |wide| {
+            let columns = self.tables().filter_map(|table| table.find(name));
+            let mut values = columns.flat_map(|column| column.values());
+            let declared = || self.declaration(name).and_then(|it| it.declared_type);
+            values.any(|it| it.inferred_type() == Some(wide))
+                && !matches!(declared(), Some(DeclaredType::Value(_)))
+        })
+    }
+
     /// The type of the first value that suggests one, widened if a fraction follows integers.
     fn infer(&self, name: &str) -> Option<ValueType> {
         let columns = self.tables().filter_map(|table| table.find(name));
@@ -259,27 +269,6 @@ fn check_same_type(declaration: &Declaration, current: DeclaredType) -> Result<(
         }
         _ => Ok(()),
     }
-}
-
-pub(super) fn add_attribute(
-    schema: &mut Arc<Schema>,
-    name: &str,
-    value_type: ValueType,
-) -> Result<usize, Error> {
-    let index = schema.attributes.len();
-    if index >= MAX_ATTRIBUTES_EVER {
-        refuse!(
-            "cannot add `{name}`: with dropped ones, there are {MAX_ATTRIBUTES_EVER} attributes"
-        );
-    }
-    if index >= MAX_ATTRIBUTES && schema.live_attributes().count() >= MAX_ATTRIBUTES {
-        refuse!("cannot add `{name}`: a namespace may have at most {MAX_ATTRIBUTES} attributes");
-    }
-    let filterable = value_type.element.is_comparable();
-    Arc::make_mut(schema)
-        .attributes
-        .push(Attribute { filterable, ..Attribute::new(name, value_type) });
-    Ok(index)
 }
 
 fn add_untyped_array(schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {

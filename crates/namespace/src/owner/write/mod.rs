@@ -18,6 +18,7 @@ mod lookups;
 mod queue;
 mod replacement;
 mod resolve;
+mod sequenced;
 mod sequencer;
 mod store;
 mod subqueries;

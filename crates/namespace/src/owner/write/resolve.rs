@@ -1,7 +1,6 @@
 //! Turns a batch into plain upserts and deletes, by testing its conditions and filters and applying
 //! its patches. It sees every batch sequenced before it, committed or not, so writes are serializable.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use freshet_host::{Lane, Share};
 use freshet_model::request::{check_row_arrays, check_row_text};
 use freshet_model::{
     Affected, Batch, Condition, Derivations, Document, Error, Filter, Guard, Id, Patch, ScalarType,
-    Schema, Selection, WriteOutcome, too_close_to_tell,
+    Selection, WriteOutcome, too_close_to_tell,
 };
 use freshet_search::{IdLookups, Snapshot, TestedRows};
 use freshet_storage::errors::{unavailable, unreadable};
@@ -20,6 +19,7 @@ use freshet_storage::paths;
 use parking_lot::Mutex;
 
 use super::lookups::{Fetched, Tested};
+use super::sequenced::{Sequenced, Unresolved, Writes};
 use super::subqueries::Filters;
 use crate::loader::Loader;
 use crate::owner::backlog::{too_large, too_large_to_fold};
@@ -40,46 +40,9 @@ const SELECTED_ROW_BYTES: u64 = 256;
 const SELECTED_STRING_ID_BYTES: u64 = 768;
 const RESIDENT_PER_PATCHED_BYTE: u64 = 8;
 
-/// Each id's new document, or `None` for a delete.
-pub(super) type Writes = BTreeMap<Id, Option<Document>>;
-
-/// The documents as the next batch finds them.
-#[derive(Clone)]
-pub(super) struct Sequenced {
-    /// `None` if the namespace is not created yet.
-    pub committed: Option<Snapshot>,
-    /// What is sequenced after the snapshot, oldest first.
-    pub pending: Vec<Arc<Writes>>,
-}
-
-impl Sequenced {
-    /// The derived attributes that these documents may lack, under the `schema` of the next batch.
-    pub fn lacking<'a>(&self, schema: &'a Schema) -> Derivations<'a> {
-        schema.derivations(self.committed.as_ref().map_or(0, |it| it.schema().attributes.len()))
-    }
-}
-
 pub(super) struct Resolved {
     pub writes: Writes,
     pub outcome: WriteOutcome,
-}
-
-/// Why a batch was not resolved.
-pub(super) enum Unresolved {
-    Read(ReadError),
-    Refused(Error),
-}
-
-impl From<ReadError> for Unresolved {
-    fn from(error: ReadError) -> Self {
-        Self::Read(error)
-    }
-}
-
-impl From<Error> for Unresolved {
-    fn from(error: Error) -> Self {
-        Self::Refused(error)
-    }
 }
 
 /// Whether the batch's effect depends on the stored documents.

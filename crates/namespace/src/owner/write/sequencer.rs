@@ -15,7 +15,8 @@ use freshet_storage::log::Entry;
 use freshet_storage::position::{Position, Slot};
 use freshet_storage::receipts::Receipt;
 
-use super::resolve::{Resolved, Sequenced, Writes};
+use super::resolve::Resolved;
+use super::sequenced::{Sequenced, Writes};
 use crate::owner::backlog::Backlog;
 use crate::receipts::duplicates::Answer;
 use crate::receipts::identity::Identity;

@@ -8,7 +8,7 @@ use freshet_governor::{sort, spend};
 use freshet_model::{Batch, Changes, Document, Filter, Guard, Scalar, Select, Selected, Selection};
 use freshet_search::{Chunk, IdLookups, TestedRows};
 
-use super::resolve::{Sequenced, Unresolved};
+use super::sequenced::{Sequenced, Unresolved};
 
 /// Roughly what it takes to note an uncommitted id.
 const PENDING_ID_NANOS: u64 = 100;

@@ -24,7 +24,8 @@ use super::lookups::{Fetched, Lookups};
 use super::queue::{
     Content, MAX_WAITING_BATCHES, Reading, Reply, Submission, Target, Ticket, Write,
 };
-use super::resolve::{Resolution, Sequenced, may_be_partial, reads_documents};
+use super::resolve::{Resolution, may_be_partial, reads_documents};
+use super::sequenced::Sequenced;
 use super::sequencer::Sequencer;
 use crate::call::Call;
 use crate::failure::{Failure, no_longer_owner, unsettled};

@@ -16,7 +16,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use freshet_model::request::{DATETIME_RANGE_MS, format_datetime};
 use indicatif::ProgressBar;
-use parquet::basic::{ConvertedType, LogicalType, Repetition, TimeUnit, Type as Physical};
+use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type as Physical};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::reader::RowIter;
 use parquet::record::{Field, Row};
@@ -24,6 +24,7 @@ use parquet::schema::types::{Type, TypePtr};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Number, Value, json};
 
+use self::nested::is_repeated;
 use self::pages::WithoutEmptyPages;
 use self::vectors::{NOT_ONLY_NUMBERS, VectorColumn};
 use super::record::{
@@ -217,7 +218,8 @@ impl Column {
         }
         let element = (leaf.is_primitive() && lists <= 1).then(|| element_type(leaf)).flatten();
         let is_nested = leaf.is_group() || lists > 1;
-        let element = element.or((is_nested && nested::is_readable(field)).then_some("json"));
+        let element = element
+            .or((is_nested && nested::is_readable(field, is_readable_leaf)).then_some("json"));
         if element.is_none()
             && leaf.get_basic_info().logical_type_ref() != Some(&LogicalType::Unknown)
         {
@@ -231,7 +233,9 @@ impl Column {
 
     fn convert(&self, field: &Field, is_vector: bool, is_lossy: bool) -> Result<Box<RawValue>> {
         match field {
-            _ if self.element == Some("json") => return nested::to_json(field, self, is_lossy),
+            _ if self.element == Some("json") => {
+                return nested::to_json(field, &|leaf| self.checked_value(leaf, is_lossy));
+            }
             Field::Str(text) if self.wanted.as_deref() == Some("json") => {
                 return RawValue::from_string(text.clone())
                     .context("it is declared `json`, but its text is none");
@@ -250,11 +254,14 @@ impl Column {
                 let elements: Option<Vec<f32>> = list.elements().iter().map(element).collect();
                 encode_vector(&elements.context(NOT_ONLY_NUMBERS)?)
             }
-            _ if !is_lossy && number(field).is_some_and(f64::is_nan) => {
-                bail!("no attribute can hold NaN: take it for null with --lossy")
-            }
-            _ => Ok(to_raw_value(&self.value(field)?)?),
+            _ => Ok(to_raw_value(&self.checked_value(field, is_lossy)?)?),
         }
+    }
+
+    fn checked_value(&self, field: &Field, is_lossy: bool) -> Result<Value> {
+        let is_lost = !is_lossy && number(field).is_some_and(f64::is_nan);
+        ensure!(!is_lost, "no attribute can hold NaN: take it for null with --lossy");
+        self.value(field)
     }
 
     /// A whole number, as the integer or the text that it is to be.
@@ -317,9 +324,14 @@ fn decimal(text: &str) -> Result<Value> {
     Ok(number.into())
 }
 
-fn is_repeated(field: &Type) -> bool {
+/// Inside a nested value, the library does not tell nanoseconds from plain integers.
+fn is_readable_leaf(field: &Type) -> bool {
     let info = field.get_basic_info();
-    info.has_repetition() && info.repetition() == Repetition::REPEATED
+    let is_cut_or_bare = element_type(field) == Some("datetime")
+        && (info.converted_type() == ConvertedType::NONE
+            || field.get_physical_type() == Physical::INT96);
+    element_type(field).is_some() && !is_cut_or_bare
+        || info.logical_type_ref() == Some(&LogicalType::Unknown)
 }
 
 fn element_type(leaf: &Type) -> Option<&'static str> {

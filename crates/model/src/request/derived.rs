@@ -8,7 +8,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::request::values_at;
+use super::json::values_at;
 use crate::term::cast;
 use crate::{Attribute, AttributeId, Document, Scalar, ScalarType, Schema, Value};
 
