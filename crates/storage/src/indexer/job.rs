@@ -91,6 +91,9 @@ pub struct Work {
     /// The key that last wrote to the namespace. Keys take turns at an indexer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<Tenant>,
+    /// Whether its owner would rather hear [`JobError::Busy`] than wait. An indexer of the last release never says that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_impatient: bool,
     /// Multiplies the time limit.
     pub timeout_factor: u32,
 }
@@ -120,6 +123,9 @@ pub enum JobError {
     /// The indexer gave it up, because it was slow and held up a purge.
     #[error("the job gave way to a purge")]
     GaveWay,
+    /// It would have had to wait, until so many thousandths of the memory for its kind had been freed.
+    #[error("the indexer is busy")]
+    Busy(u64),
     /// The indexer took it, and then died or panicked, or its link broke.
     #[error("the indexer stopped while it had the job")]
     Lost,
@@ -137,6 +143,8 @@ pub enum JobFailure {
     Other(String),
     /// See [`JobError::GaveWay`].
     GaveWay,
+    /// See [`JobError::Busy`].
+    Busy(u64),
 }
 
 impl From<JobError> for JobFailure {
@@ -144,6 +152,7 @@ impl From<JobError> for JobFailure {
         match error {
             JobError::Failed(Error::Damaged(reason)) => Self::Damaged(reason),
             JobError::GaveWay => Self::GaveWay,
+            JobError::Busy(wait) => Self::Busy(wait),
             error => Self::Other(error.to_string()),
         }
     }
@@ -155,6 +164,7 @@ impl From<JobFailure> for JobError {
             JobFailure::Damaged(reason) => Error::Damaged(reason).into(),
             JobFailure::Other(reason) => unavailable(reason).into(),
             JobFailure::GaveWay => Self::GaveWay,
+            JobFailure::Busy(wait) => Self::Busy(wait),
         }
     }
 }
@@ -163,7 +173,7 @@ impl From<JobError> for Error {
     fn from(error: JobError) -> Self {
         match error {
             JobError::Failed(error) => error,
-            JobError::GaveWay | JobError::Lost => unavailable(error),
+            JobError::GaveWay | JobError::Busy(_) | JobError::Lost => unavailable(error),
         }
     }
 }
@@ -211,6 +221,7 @@ impl Work {
             draws_twice: true,
             knows_readings: true,
             tenant: None,
+            is_impatient: false,
             timeout_factor: 1,
         }
     }
@@ -244,6 +255,7 @@ impl Work {
             draws_twice: true,
             knows_readings: true,
             tenant: None,
+            is_impatient: false,
             timeout_factor: 1,
         }
     }

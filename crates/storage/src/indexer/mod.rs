@@ -93,6 +93,12 @@ struct Class {
     units: u32,
 }
 
+impl Class {
+    fn units_for(&self, work: &Work) -> u32 {
+        units(work).min(self.units.into()) as u32
+    }
+}
+
 /// A job's part of one class's memory, or of each.
 type Memory = Vec<OwnedSemaphorePermit>;
 
@@ -154,9 +160,13 @@ impl Indexer {
 
     /// Runs `job` in its turn. A slow merge is given up if a purge is waiting for its memory.
     pub async fn run(&self, job: Job) -> Result<Done, JobError> {
+        let (class, is_urgent) = (self.class_of(&job.work), self.is_urgent(&job.work));
+        let shortfall = class.memory.shortfall(class.units_for(&job.work));
+        if job.work.is_impatient && shortfall > 0 {
+            return Err(JobError::Busy(1000 * shortfall / u64::from(class.units)));
+        }
         // A marker that was saved before a long wait would have to be renewed before the upload.
         let turn = self.await_turn(&job.source, &job.work).await?;
-        let (class, is_urgent) = (self.class_of(&job.work), self.is_urgent(&job.work));
         let patience = job.time_before_giving_way();
         let wanted = async {
             self.host.sleep(patience).await;
@@ -223,16 +233,14 @@ impl Indexer {
     }
 
     /// A job that needs more than one class takes the large one first, so none waits for another in a circle.
-    async fn reserve(&self, work: &Work) -> Memory {
+    async fn reserve(&self, source: &Name, work: &Work) -> Memory {
         let (class, [folds, small, large]) = (self.class_of(work), &*self.classes);
-        let units_here = units(work).min(class.units.into()) as u32;
-        let mut memory = vec![
-            class.memory.reserve(&self.host, units_here, work.tenant, self.is_urgent(work)).await,
-        ];
+        let (units_here, whose) = (class.units_for(work), (work.tenant, source));
+        let mut memory =
+            vec![class.memory.reserve(&self.host, units_here, whose, self.is_urgent(work)).await];
         if std::ptr::eq(class, large) && units(work) > u64::from(large.units) * 5 / 4 {
             for other in [small, folds] {
-                memory
-                    .push(other.memory.reserve(&self.host, other.units, work.tenant, false).await);
+                memory.push(other.memory.reserve(&self.host, other.units, whose, false).await);
             }
         }
         memory
@@ -241,7 +249,7 @@ impl Indexer {
     /// Waits for the memory that `work` needs, and reads its inputs' directories meanwhile.
     async fn await_turn(&self, source: &Name, work: &Work) -> Result<Turn, Error> {
         let lane = if self.is_large_fold(work) { Lane::Write } else { self.class_of(work).lane };
-        let reserve = async { Ok::<_, Error>(self.reserve(work).await) };
+        let reserve = async { Ok::<_, Error>(self.reserve(source, work).await) };
         let infos = match &work.inputs {
             Inputs::Log { .. } => Vec::new(),
             Inputs::Segments(inputs) => Vec::from_iter(inputs.iter().map(|(it, _)| it.clone())),
@@ -437,8 +445,9 @@ mod tests {
         let (store, bucket) = Scripted::new();
         let indexer = Indexer::new(store.host.clone(), bucket, 1 << 30);
         let units_taken = async |mebibytes: u64| {
-            let work = Work { memory_bytes: mebibytes << 20, ..job(false, 1).work };
-            Vec::from_iter(indexer.reserve(&work).await.iter().map(|it| it.num_permits()))
+            let Job { source, work, .. } = job(false, 1);
+            let work = Work { memory_bytes: mebibytes << 20, ..work };
+            Vec::from_iter(indexer.reserve(&source, &work).await.iter().map(|it| it.num_permits()))
         };
         assert_eq!(units_taken(150).await, [128]);
         assert_eq!(units_taken(400).await, [401]);
@@ -459,6 +468,37 @@ mod tests {
         };
         futures::future::join_all([1, 1, 1, 1, 1, 2].map(run)).await;
         assert_eq!(*ended.lock(), [1, 1, 2, 1, 1, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_namespaces_job_does_not_wait_for_all_that_another_of_its_key_has_queued() {
+        let (store, bucket) = Scripted::new();
+        store.weather(|_| Fate::Takes(ms(200)));
+        let (indexer, ended) =
+            (Indexer::new(store.host.clone(), bucket, 1 << 20), Mutex::new(String::new()));
+        let run = async |name| {
+            let _ = indexer.run(Job { source: Name::new(name).unwrap(), ..job(false, 1) }).await;
+            ended.lock().push_str(name);
+        };
+        futures::future::join_all(["a", "a", "a", "a", "a", "b"].map(run)).await;
+        assert_eq!(*ended.lock(), "aabaaa");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_impatient_job_is_told_how_long_the_line_is_unless_it_can_start() {
+        let (store, bucket) = Scripted::new();
+        store.weather(|_| Fate::Takes(ms(200)));
+        let indexer = Indexer::new(store.host.clone(), bucket, 1 << 20);
+        let run = async |is_impatient| {
+            let job = job(false, 1);
+            match indexer.run(Job { work: Work { is_impatient, ..job.work }, ..job }).await {
+                Err(JobError::Busy(wait)) => Some(wait),
+                _ => None,
+            }
+        };
+        let told = futures::future::join_all([true, true, false, true].map(run)).await;
+        assert_eq!(told, [None, Some(1000), None, Some(2000)]);
+        assert_eq!(run(true).await, None);
     }
 
     #[tokio::test(start_paused = true)]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_cluster::{CallError, Role};
+use freshet_cluster::{CallError, Member, Role};
 use freshet_model::Name;
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::errors::unavailable;
@@ -14,6 +14,9 @@ use freshet_storage::retention::marker::watch_period;
 use crate::owner::collect::{Collector, Output};
 use crate::owner::tenure::Tenure;
 use crate::warming::load_built;
+
+/// So many indexers are asked whether they can start a job at once, before it waits at the least busy of them.
+const MAX_INDEXERS_ASKED: usize = 4;
 
 /// A job's segment, loaded and ready to publish. Dropping it abandons the segment.
 pub(crate) struct Product {
@@ -27,6 +30,7 @@ pub(crate) struct Product {
 #[derive(Clone, Copy)]
 pub(crate) enum RunOn<'a> {
     /// One at random, so that a busy namespace uses them all and a retry is likely to meet another.
+    /// If that is busy, one that is less so.
     Any { planned_bytes: u64 },
     /// The same, or this local one if the cluster has none.
     AnyOr(&'a Indexer),
@@ -98,11 +102,36 @@ async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, JobE
     let view = context.cluster.view();
     let indexers = view.ranked(&tenure.name, Role::Indexer);
     let turn = if let RunOn::Turn { turn, .. } = run_on { turn } else { context.host.random() };
-    let indexer = match ((turn as usize).checked_rem(indexers.len()), run_on) {
-        (Some(index), _) => &indexers[index],
+    let first = match ((turn as usize).checked_rem(indexers.len()), run_on) {
+        (Some(index), _) => index,
         (None, RunOn::AnyOr(local)) => return local.run(job).await,
         (None, _) => return Err(unavailable("the cluster has no indexer").into()),
     };
+    let (mut least_wait, mut least_busy) = (u64::MAX, indexers[first]);
+    if indexers.len() > 1 && !matches!(run_on, RunOn::Turn { .. }) {
+        let asked = indexers.iter().cycle().skip(first);
+        for indexer in asked.take(MAX_INDEXERS_ASKED.min(indexers.len())) {
+            let mut job = job.clone();
+            job.work.is_impatient = true;
+            match send_to(tenure, indexer, job, run_on).await {
+                Err(JobError::Busy(wait)) if wait < least_wait => {
+                    (least_wait, least_busy) = (wait, indexer);
+                }
+                Err(JobError::Busy(_)) => {}
+                ended => return ended,
+            }
+        }
+    }
+    send_to(tenure, least_busy, job, run_on).await
+}
+
+async fn send_to(
+    tenure: &Tenure,
+    indexer: &Member,
+    job: Job,
+    run_on: RunOn<'_>,
+) -> Result<Done, JobError> {
+    let context = &tenure.context;
     if indexer.memory_bytes.is_some_and(|it| run_on.must_be_planned_again(&job.work, it)) {
         return Err(unavailable("a smaller indexer has joined since the job was planned").into());
     }
