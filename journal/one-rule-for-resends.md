@@ -65,6 +65,11 @@ No write failed. The timers and the releases were a wrong guess: sharing them ga
 A profile has no peak, and the kernel's share stays at a third. A deferred write simply takes two requests from its client
 and one more between nodes.
 
+An optimized build without link-time optimisation later took 288 and 280 µs on the nodes for a counted batch of 4 KB, and 398 and 413 for a deferred one, at 4,000 a second.
+That is 43% more, or a quarter more with the indexer's 200. By the profile, the second HTTP request is about half of the difference, the offer a quarter, and the token a sixth.
+**So no form that defers every attempt can reach a tenth:** the second request alone costs more. Nor is there a safe form that does not. A proxy's copy and a new call
+have the same bytes and headers, and differ only in whether a client fetches them. Sending offers together would save at most a sixth of the difference, and was not built.
+
 | Cheaper form | Why it is not as safe |
 |---|---|
 | Apply a first attempt whose bytes are new, and defer only repeats | That was the old rule. A proxy's copy is such a repeat, and the live SDK fetches it |

@@ -26,7 +26,7 @@ pub(super) struct Options {
     #[arg(long, default_value_t = 2 << 20, value_name = "BYTES")]
     batch_bytes: u64,
     /// How many batches of one namespace may be in flight.
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u16).range(1..))]
     concurrency: u16,
 }
 

@@ -268,8 +268,13 @@ pub(super) fn choose_merge(
         let singles = units.iter().take_while(|unit| unit.len() == 1).count().max(1);
         let runs = first
             .map(|start| start..start + run_length(&segments[start..][..singles], limit_bytes));
-        runs.into_iter()
-            .find(|run| is_worth_merging(&segments[..run.start], &segments[run.clone()], writes))
+        runs.into_iter().find(|run| {
+            let (older, inputs) = (&segments[..run.start], &segments[run.clone()]);
+            // Once writes have stopped nothing piles up, and what it built would only be merged again.
+            let can_wait =
+                || writes == Writes::Stopped && is_beside_merge(segments, run, limit_bytes);
+            needs_rewriting(older, inputs, writes) || is_outgrown(inputs, writes) && !can_wait()
+        })
     })
 }
 
@@ -335,25 +340,41 @@ fn run_length(segments: &[Shape], limit_bytes: u64) -> usize {
     segments.iter().enumerate().take_while(fits).count()
 }
 
-fn is_worth_merging(older: &[Shape], run: &[Shape], writes: Writes) -> bool {
-    let Some((first, newer)) = run.split_first() else { return false };
+/// Whether one job could take the `run` together with an input of a running merge.
+fn is_beside_merge(segments: &[Shape], run: &Range<usize>, limit_bytes: u64) -> bool {
+    let room_bytes = limit_bytes.saturating_sub(total(&segments[run.clone()], |it| it.merge_bytes));
+    let take = |room_bytes: &mut u64, shape: &Shape| {
+        *room_bytes = room_bytes.checked_sub(shape.merge_bytes)?;
+        Some(shape.merging)
+    };
+    let older = segments[..run.start].iter().rev().scan(room_bytes, take);
+    older.chain(segments[run.end..].iter().scan(room_bytes, take)).any(|is_merging| is_merging)
+}
+
+/// Whether the `run` holds too much that should go.
+fn needs_rewriting(older: &[Shape], run: &[Shape], writes: Writes) -> bool {
+    let Some(first) = run.first() else { return false };
     // Tombstones have waited for the purge of the rows that they hid, and need no wait of their own.
     let has_needless_tombstones = first.tombstones > 0 && !needs_tombstones(older);
     let wasted_bytes = total(run, Shape::hidden_bytes);
     let is_wasteful = first.hidden > 0
         && wasted_bytes * WASTE_PARTS > total(run, |shape| shape.bytes)
         && (writes == Writes::Stopped || wasted_bytes > NEGLIGIBLE_BYTES);
+    first.overdue || has_needless_tombstones || is_wasteful
+}
+
+fn is_outgrown(run: &[Shape], writes: Writes) -> bool {
+    let Some((first, newer)) = run.split_first() else { return false };
     // A row is rewritten only when that at least doubles its segment, so about log(size) times.
     // Once writes stop, a last, dearer merge pays for itself in every later query.
     let (first_bytes, newer_bytes) = (first.live_bytes(), total(newer, Shape::live_bytes));
-    let is_outgrown = match writes {
+    match writes {
         Writes::Stopped => !newer.is_empty() && first_bytes <= 4 * newer_bytes,
         Writes::Steady => newer.len() >= 2 && first_bytes <= newer_bytes,
         Writes::Surging => {
             run.iter().all(|shape| SURGE_GROWTH * shape.live_bytes() <= first_bytes + newer_bytes)
         }
-    };
-    first.overdue || has_needless_tombstones || is_wasteful || is_outgrown
+    }
 }
 
 #[cfg(test)]

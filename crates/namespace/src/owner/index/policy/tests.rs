@@ -82,6 +82,16 @@ fn small_merges_go_on_behind_a_running_one() {
 }
 
 #[test]
+fn once_writes_stop_a_merge_waits_for_a_running_one_that_it_would_be_merged_with() {
+    let running = |size| Shape { merging: true, ..megabytes(size) };
+    let [large, small] = [megabytes(150), megabytes(20)];
+    assert_eq!(choose_merge(&[large, large, running(20), running(20), small, small], true), None);
+    assert_eq!(choose_merge(&[running(2040), small, small], true), Some(1..3));
+    let overdue = Shape { hidden: 1, overdue: true, ..small };
+    assert_eq!(choose_merge(&[running(20), overdue, small], true), Some(1..3));
+}
+
+#[test]
 fn tombstones_are_purged_as_soon_as_they_can_hide_no_row() {
     let hiding = Shape { hidden: 1, ..megabytes(2040) };
     let tombstones = Shape { tombstones: 1, ..megabytes(100) };
