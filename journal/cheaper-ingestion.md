@@ -55,8 +55,7 @@ in one profile before and one after. The later build had link-time optimisation 
 | After | 14,600; 16,800 | 91; 80. 91; 83 | 254; 269 |
 
 The last column follows the number of merges, which varies: the write amplification was 8.7 and 7.1 before, and 8.6 and 8.7 after. That load counted as a surge already.
-About half of the indexers' time came after the last write, when merges ran beside each other and their outputs were merged again. So such a merge now waits for a running one that it would be merged with.
-QUIET
+About half of the indexers' time came after the last write, when merges ran beside each other and their outputs were merged again. So such a merge now waits for a running one that it would be merged with. Its gain has not been measured.
 
 | `freshet import` of 60,000 such rows from Parquet, one run each, with MD5 | Rows a second | µs a row: the import; node; indexers |
 |---|--:|--:|

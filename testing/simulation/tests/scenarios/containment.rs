@@ -330,20 +330,20 @@ fn several_jobs_that_kill_each_indexer_are_tried_ever_more_seldom_and_others_are
     );
 }
 
-/// Each indexer has room for one fold.
+/// Each indexer has room for one fold. All of this happens before the held upload times out, and frees that room.
 #[test]
 fn an_indexer_that_is_stuck_in_one_job_holds_up_no_other_while_another_is_free() {
     tell(
         |plan| (plan.indexers, plan.indexer_memory_bytes) = (2, 8 << 20),
         async |client| {
             let _stall = client.fleet.world.hold_segments(INDEXER);
-            let mut unindexed = 0;
-            for name in ["first", "second", "third", "fourth"] {
+            let (names, storage) = (["first", "second", "third"], &client.fleet.world.storage);
+            for name in names {
                 client.perform(name, upsert(client, 0..3, 0)).await;
-                sleep(ms(5_000)).await;
-                unindexed +=
-                    usize::from(client.fleet.world.storage.named_segments(name).is_empty());
+                sleep(ms(900)).await;
             }
+            sleep(ms(2_900)).await;
+            let unindexed = names.iter().filter(|it| storage.named_segments(it).is_empty()).count();
             assert!(unindexed <= 1, "{unindexed}");
         },
     );
