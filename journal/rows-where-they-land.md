@@ -62,6 +62,18 @@ The new build lacks the last two changes to memory and the test of a slow drive,
 
 The changes were built together, so only the profile's rows tell them apart.
 
+**`matters --scale 0.25 --seconds 15` as it stands shows no gain.** These ran one after the other, on new data each, and their reads include the audits'. No answer was wrong, and no class had a recall under 0.998.
+
+| In order | CPU ms | Reads | p99 ms | Cores that audited |
+|---|--:|--:|--:|--:|
+| Now | 2.12 | 45 | 108 | 0.05 |
+| `78f40ed8` | 2.17 | 59 | 31 | 0.08 |
+| Now | 2.19 | 61 | 35 | 0.13 |
+
+The likely cause is placement, which I did not record in those runs. Each node has memory for two of the four namespaces, and hashing divides them so in only three runs of eight.
+In a further run, one node owned all four as the measuring began, and three lacked their detail. After 70 s of load, in another, shedding had evened them out, and a query made 36 reads where `78f40ed8` made 59.
+So a node that lacks room sheds too slowly for a run that warms for six seconds. The p99 of 108 ms is not explained.
+
 ## What is left
 - **The aim of 1.0 ms is not shown.** Of the 1,870 µs, reading is 320, and 180 of that is Linux. The vector search is 610, the network threads 450, BM25 200 and the log 150. The rest of the path of a read is flat: no step has 1%.
 - **Fewer reads need more bits or less leeway.** A third bit would save 7 of 22 for 96 bytes a row, which a tenth of the data does not leave.
