@@ -81,6 +81,7 @@ In the dips the cluster asked for 1.17 and 1.24 times what was served. These run
 For the recorded run, the bug was compiled into the program. Without it, a run of 240 s with 55 faults kept every promise, and answered all 71 searches that it sent in an outage.
 
 Two fresh seeds failed the new demand for answers. In each a namespace was being created as the outage began. It is rightly silent until its floor has that, so the demand now leaves it out, and the manual says so.
+Two more failed because a namespace had just been opened, and its last answers still came from the bucket. The seeds now warm it until a round of queries reads no segment.
 
 ## The model
 

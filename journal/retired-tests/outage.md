@@ -23,6 +23,10 @@
 A forwarded reply then never arrives, so that read passed only if its client picked the owner in time, and one seed no longer did.
 The story now ends the fault after its own check, as the one beside it does.
 
+## The new demand of the seeds was narrowed twice
+
+It asked for answers from a namespace that was half created, and from one that was not yet cached. Four of 2,400 seeds [failed for that](../outages.md#the-checks-can-fail), each with a 503.
+
 ## Three weakenings are undone
 
 | Weakening | Now |

@@ -16,6 +16,7 @@ const READ: Operation = Operation::Read(Query::All);
 const CALM_BEFORE: Duration = ms(20_000);
 /// A release that was decided on just before the outage has stopped its namespace by then.
 const LAST_RELEASE: Duration = ms(2_000);
+const MAX_WARMING_ROUNDS: usize = 8;
 const ROOMY_CACHE_BYTES: u64 = 64 << 20;
 /// Some plans hold tasks up for longer than a router waits for a sign of life.
 const MAX_ATTEMPTS: usize = 3;
@@ -34,10 +35,7 @@ impl Workload {
         fleet.settle().await;
         let (namespace, nodes) = (self.choose_namespace(), fleet.node_addresses());
         sleep(CALM_BEFORE).await;
-        let mut is_cached = true;
-        for node in &nodes {
-            is_cached &= self.is_answered(*node, &namespace).await;
-        }
+        let is_cached = self.warm(&nodes, &namespace).await;
         self.upsert_soon(self.dice().pick(&nodes), &namespace);
         sleep(self.dice().millis(0..=600)).await;
 
@@ -59,6 +57,25 @@ impl Workload {
         }
         drop(outage);
         self.finish_follow_ups().await;
+    }
+
+    /// Says whether all `nodes` have come to answer without a read of its segments.
+    async fn warm(&self, nodes: &[usize], namespace: &str) -> bool {
+        let storage = &self.client.fleet.world.storage;
+        let segments = format!("namespaces/{namespace}/segments/");
+        for _ in 0..MAX_WARMING_ROUNDS {
+            storage.take_requests();
+            for node in nodes {
+                if !self.is_answered(*node, namespace).await {
+                    return false;
+                }
+            }
+            if storage.take_requests().iter().all(|it| !it.key.starts_with(&segments)) {
+                return true;
+            }
+            sleep(ms(500)).await;
+        }
+        false
     }
 
     /// With rows. A namespace that is absent might be half created when the outage begins.
