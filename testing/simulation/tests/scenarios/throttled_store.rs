@@ -66,8 +66,8 @@ fn recover(queues: bool, may_evict: usize, fault: impl AsyncFn(&Client, u32)) ->
         let (last_bad, ()) = tokio::join!(biased; load, fault);
         let (took, (asked, refused)) = (last_bad.saturating_sub(ended.get()), asked.take());
         println!("usually {usual} a second; whole after {took:?}; refused {refused} of {asked}");
-        let is_hollow = took < RECOVERY && !queues && refused == 0;
-        assert!(!is_hollow, "the limit was never met");
+        let refused_later = storage.take_excess_requests();
+        assert!(queues || refused + refused_later > 0, "the limit was never met");
         assert!(asked * 10 <= (asked - refused) * 12, "{refused} of {asked} requests were refused");
         let after = storage.roster().unwrap().members;
         let is_gone = |old| after.iter().all(|it| it.incarnation != old);
@@ -102,14 +102,13 @@ fn service_is_whole_soon_after_a_dip_of_the_limit_and_nobody_is_evicted() {
 }
 
 #[test]
-#[should_panic(expected = "known bug full_restart_under_a_limit")]
 fn service_is_whole_soon_after_every_process_is_killed_under_a_limit() {
     let took = recover(false, 4, async |client, _| {
         client.fleet.addresses().for_each(|it| client.fleet.kill(it));
         sleep(ms(2_000)).await;
         client.fleet.addresses().for_each(|it| client.fleet.start(it));
     });
-    assert!(took < RECOVERY, "known bug full_restart_under_a_limit: it took {took:?}");
+    assert!(took < RECOVERY, "it took {took:?}");
 }
 
 #[test]
