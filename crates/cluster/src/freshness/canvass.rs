@@ -13,9 +13,11 @@ use std::time::Duration;
 use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
-use super::OVERDUE;
 use crate::{FORMAT_8, Incarnation, Roster, RosterVersion};
 
+/// A process neither gives nor counts a yes unless a read of the roster this recent has shown it, or a
+/// canvass this recent has found a majority.
+pub(crate) const OVERDUE: Duration = Duration::from_secs(1);
 /// Rounds begin once the roster is this old, so that one has ended before it is overdue.
 const BEGINS_AT_AGE: Duration = Duration::from_millis(600);
 /// Two rounds in a row may fail.

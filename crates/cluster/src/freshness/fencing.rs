@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
+use super::canvass::OVERDUE;
 use super::evidence::Missing;
 use crate::roster::Change;
 use crate::{Incarnation, Member, Roster, Sponsorship, Standing, View};
@@ -17,7 +18,7 @@ use crate::{Incarnation, Member, Roster, Sponsorship, Standing, View};
 /// saying yes, unless a majority lack the news too. It takes one `OVERDUE` for them to read of it, and another for
 /// their backing to run out. So wrong evidence harms only such a majority, or a node that was frozen with a quorum.
 pub(crate) const EVIDENCE_DELAY: Duration = Duration::from_secs(4);
-const _: () = assert!(EVIDENCE_DELAY.as_millis() > 2 * super::OVERDUE.as_millis());
+const _: () = assert!(EVIDENCE_DELAY.as_millis() > 2 * OVERDUE.as_millis());
 /// Ample for its sponsors to be evicted too, and for evidence to count.
 const OVERDUE_AFTER: Duration = Duration::from_secs(15);
 /// Strikes go to the roster only this long after the eviction. A claimant collects its own, and a node that

@@ -36,7 +36,7 @@ use std::time::Duration;
 use freshet_format::Unknown;
 use freshet_host::Instant;
 
-use self::canvass::{Answer, Canvass, Members, Round};
+use self::canvass::{Answer, Canvass, Members, OVERDUE, Round};
 use self::choice::{QUORUM, Wishes};
 use self::fencing::Fencing;
 use self::roll_call::RollCalls;
@@ -46,9 +46,6 @@ use self::tally::Tally;
 use crate::roster::Change;
 use crate::{Incarnation, RosterVersion, SponsorSettings, Sponsorship, View};
 
-/// A process neither gives nor counts a yes unless a read of the roster this recent has shown it, or a
-/// [`canvass`] this recent has found a majority.
-pub(crate) const OVERDUE: Duration = Duration::from_secs(1);
 /// The roster is read too for a request that has waited this long for sponsors.
 const ROSTER_AFTER: Duration = Duration::from_millis(25);
 /// A new member has its first sponsors by then, unless the roster is hard to change.

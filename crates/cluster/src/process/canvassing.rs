@@ -8,8 +8,7 @@ use futures::stream::FuturesUnordered;
 use super::calls::ask;
 use super::messages::{Reply, Request};
 use super::state::Shared;
-use crate::freshness::OVERDUE;
-use crate::freshness::canvass::Round;
+use crate::freshness::canvass::{OVERDUE, Round};
 
 /// It waits for every answer, since one that comes after the majority may tell of our eviction.
 pub(super) async fn send(shared: Arc<Shared>, mut round: Round) {

@@ -15,8 +15,8 @@ use crate::call::Call;
 use crate::failure::Failure;
 use crate::owner::tenure::Tenure;
 use crate::parts::divided::Divided;
-use crate::parts::subqueries::{fill, next_stage};
-use crate::parts::work::{Kept, Site};
+use crate::replica::subqueries::{fill_here, next_stage};
+use crate::replica::work::{Kept, Site};
 use crate::replica::{Freshness, Replica, bind};
 use crate::state::Live;
 use crate::task::{Found, Task};
@@ -127,7 +127,10 @@ impl Part {
                 next_stage(&site.context.host, selected, bound, &snapshot).await.into_queries();
             return self.perform(divided, snapshot, queries, task).await;
         }
-        let filled = fill(site, self.divided.as_deref(), &snapshot, bound).await?;
+        let filled = match &self.divided {
+            Some(divided) => divided.fill(site, &snapshot, bound).await?,
+            None => fill_here(site, &snapshot, bound).await?,
+        };
         let divided = self.divided.as_ref().map(|it| it.after(filled.selected.clone()));
         let (_, divided) = self.filled.get_or_init(|| (filled.selected, divided));
         let (found, ratio) = self.perform(divided, snapshot, filled.queries, task).await?;

@@ -11,9 +11,9 @@ use freshet_search::Snapshot;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 
-use super::work::Site;
 use crate::call::QueryText;
 use crate::context::Context;
+use crate::replica::work::{MAX_INLINE_BYTES, Site};
 use crate::spread::Spread;
 use crate::spread::messages::{PartCall, PartReply};
 use crate::task::{Found, Task};
@@ -24,8 +24,6 @@ const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// or has taken several times as long as grouping all of its rows would.
 const MIN_PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE_NANOS_PER_ROW: u64 = 250;
-/// Decoding or merging more than this is done in the query lane.
-pub(super) const MAX_INLINE_BYTES: u64 = 32 << 10;
 
 /// What one part has found, and the share of its blocks that did not come from the bucket.
 pub(super) type Outcome = Result<(Found, f64), Error>;

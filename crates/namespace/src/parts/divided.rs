@@ -8,17 +8,16 @@ use std::sync::Arc;
 
 use freshet_cache::State;
 use freshet_cluster::Incarnation;
-use freshet_host::{Host, Lane};
 use freshet_model::{Error, Id, Query, Schema, Selected};
 use freshet_search::{Partial, Proximity, Seat, Snapshot, Statistics};
-use freshet_storage::errors::unavailable;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use super::delegation::{Delegation, MAX_INLINE_BYTES, Outcome};
-use super::work::Site;
+use super::delegation::{Delegation, Outcome};
 use crate::call::Call;
 use crate::replica::Replica;
+use crate::replica::subqueries::{Filled, fill};
+use crate::replica::work::{Site, sized, unusable};
 use crate::spread::layout::Layout;
 use crate::task::{Found, Task};
 
@@ -48,6 +47,19 @@ impl Divided {
         let me = replica.context().cluster.view().me;
         let delegation = Delegation::new(spread, call.text.clone());
         Some(Box::new(Self { delegation, layout, me, origins: Mutex::default() }))
+    }
+
+    /// Answers the subqueries of `bound` from all the parts.
+    pub(crate) async fn fill(
+        &self,
+        site: Site<'_>,
+        snapshot: &Snapshot,
+        bound: &[Query],
+    ) -> Result<Filled, Error> {
+        let search = move |selected, stage: Vec<Query>, task: Task| async move {
+            self.after(selected).perform(site, snapshot, &stage, &task).await
+        };
+        fill(&site.context.host, snapshot, bound, search).await
     }
 
     /// The same use, for the [stage](super::subqueries) that follows these values.
@@ -206,20 +218,6 @@ impl Divided {
     }
 }
 
-/// Does `work` on so many `bytes`: here if that is quick, and otherwise in the query lane.
-pub(super) async fn sized<T: Send + 'static>(
-    host: &Host,
-    bytes: u64,
-    (queries, snapshot): (&[Query], &Snapshot),
-    work: impl FnOnce(&[Query], &Schema) -> T + Send + 'static,
-) -> T {
-    if bytes <= MAX_INLINE_BYTES {
-        return work(queries, snapshot.schema());
-    }
-    let (queries, schema) = (queries.to_vec(), snapshot.schema().clone());
-    host.compute(Lane::Query, move || work(&queries, &schema)).await
-}
-
 fn add(mut sum: Found, found: Found, queries: &[Query], schema: &Schema) -> Result<Found, Error> {
     match (&mut sum, found) {
         (Found::Statistics(ours), Found::Statistics(theirs)) => ours.merge(&theirs),
@@ -234,8 +232,4 @@ fn add(mut sum: Found, found: Found, queries: &[Query], schema: &Schema) -> Resu
         _ => return Err(unusable()),
     }
     Ok(sum)
-}
-
-pub(super) fn unusable() -> Error {
-    unavailable("the reply for one part of the namespace does not fit the query")
 }

@@ -17,11 +17,11 @@ use freshet_search::{Purpose, Snapshot};
 use freshet_storage::errors::unavailable;
 use parking_lot::Mutex;
 
-use super::subqueries::next_stage;
-use super::work::Site;
 use crate::context::Context;
 use crate::loader::{Loader, segment_ref};
 use crate::replica::bind;
+use crate::replica::subqueries::next_stage;
+use crate::replica::work::Site;
 use crate::settings::audit_interval;
 use crate::spread::layout::{Layout, Placement};
 use crate::spread::messages::{CacheCall, Described, PartCall, PartReply, Report};

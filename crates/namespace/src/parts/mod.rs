@@ -8,7 +8,5 @@ mod delegation;
 pub(crate) mod divided;
 pub(crate) mod holder;
 mod query;
-pub(crate) mod subqueries;
-pub(crate) mod work;
 
 pub(crate) use self::query::query;

@@ -7,11 +7,11 @@ use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Query, QueryOutcome, Row, Schema, Stamps};
 use freshet_search::{Hit, Merged, Partial, Seat, Snapshot, check_text_is_indexed};
 
-use super::divided::{Divided, sized, unusable};
-use super::subqueries::{Filled, fill};
-use super::work::Site;
+use super::divided::Divided;
 use crate::call::Call;
 use crate::failure::Failure;
+use crate::replica::subqueries::Filled;
+use crate::replica::work::{Site, sized, unusable};
 use crate::replica::{Freshness, Replica, bind, consider_part};
 use crate::state::Live;
 use crate::task::{Found, Task};
@@ -76,7 +76,7 @@ async fn fill_and_take_steps(
         return take_steps(divided, site, snapshot, queries).await;
     }
     let Filled { queries, selected, cache_hit_ratio } =
-        Box::pin(fill(site, Some(divided), snapshot, queries)).await?;
+        Box::pin(divided.fill(site, snapshot, queries)).await?;
     let (answers, ratio) = take_steps(&divided.after(selected), site, snapshot, &queries).await?;
     Ok((answers, ratio.min(cache_hit_ratio)))
 }

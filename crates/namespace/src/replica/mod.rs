@@ -17,13 +17,16 @@ mod audit;
 mod freeing;
 mod key_lease;
 mod overlap;
+mod planning;
 mod query;
 mod recall;
 mod shared_scan;
+pub(crate) mod subqueries;
 mod summary;
 mod together;
 mod update;
 mod usage;
+pub(crate) mod work;
 
 use std::sync::{Arc, OnceLock};
 
@@ -34,8 +37,8 @@ use parking_lot::RwLock;
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
 pub(crate) use self::audit::consider_part;
+pub(crate) use self::planning::bind;
 pub use self::query::Freshness;
-pub(crate) use self::query::{bind, lane_for, plan};
 pub(crate) use self::recall::measure_recall;
 use self::shared_scan::SharedScans;
 use self::summary::{Summarised, Summary};

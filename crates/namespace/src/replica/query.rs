@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_governor::{Stage, UNCHARGED_REQUEST_BYTES, within};
+use freshet_governor::Stage;
 use freshet_host::{Account, Instant, Lane};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome, Selected, Stamps};
@@ -14,24 +14,16 @@ use freshet_search::{Search, Snapshot, check_text_is_indexed};
 
 use super::Replica;
 use super::audit::{self, Served};
+use super::planning::{bind, lane_for, plan};
 use super::shared_scan::{is_worth_sharing, may_share};
+use super::subqueries::fill_here;
 use super::summary::Summary;
 use super::together::Together;
-use crate::context::Context;
+use super::work::Site;
 use crate::failure::Failure;
 use crate::loader::{Loader, MAX_SIDE_BY_SIDE};
-use crate::parts::subqueries::{Filled, fill};
-use crate::parts::work::Site;
 use crate::state::{Live, State};
 use freshet_storage::errors::not_found;
-
-/// A search that is forecast to take longer than this leaves the threads that serve connections.
-const BRIEF_SEARCH: Duration = Duration::from_micros(150);
-/// Beyond this it runs at a low priority, on the query lane.
-const MEDIUM_SEARCH: Duration = Duration::from_millis(2);
-const _: () = assert!(Search::UNFORESEEN_COST.as_nanos() > MEDIUM_SEARCH.as_nanos());
-/// Planning that takes longer than this is done there too, and not within the request's task.
-const BRIEF_PLANNING: Duration = Duration::from_micros(500);
 
 /// For a proof, to a long query whose deadline has passed.
 const TIME_TO_LOOK_AGAIN: Duration = Duration::from_secs(2);
@@ -78,7 +70,8 @@ impl Replica {
         queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
         let mut best_ratio = if was_cold { 0.0 } else { 1.0 };
         if queries.iter().any(Query::has_subqueries) {
-            let filled = Box::pin(self.fill(freshness, deadline, &snapshot, &queries)).await?;
+            let filled = Box::pin(fill_here(Site::of(self), &snapshot, &queries)).await;
+            let filled = self.unless_collected(freshness, deadline, &snapshot, filled).await?;
             (queries, best_ratio) = (filled.queries, filled.cache_hit_ratio.min(best_ratio));
         }
         let searched = &snapshot;
@@ -106,20 +99,6 @@ impl Replica {
             stamps: Stamps::One(updated_at),
             lacking: Vec::new(),
         })
-    }
-
-    async fn fill(
-        &self,
-        freshness: &impl Freshness,
-        deadline: Instant,
-        snapshot: &Snapshot,
-        queries: &[Query],
-    ) -> Result<Filled, Error> {
-        let filled = fill(Site::of(self), None, snapshot, queries).await;
-        if matches!(filled, Err(Error::Damaged(_))) {
-            self.check_not_collected(freshness, deadline, snapshot).await?;
-        }
-        filled
     }
 
     /// Describes the namespace, schema included.
@@ -261,42 +240,5 @@ impl Replica {
             Ok(current) if current.has_segments_of(snapshot) => Ok(()),
             _ => Err(Error::SnapshotLost),
         }
-    }
-}
-
-/// Binds `request` where it is, unless that turns out to take long, or memory that must be charged.
-pub(crate) async fn bind(
-    context: &Context,
-    request: &QueryRequest,
-    snapshot: &Snapshot,
-) -> Result<Vec<Query>, Error> {
-    let in_place = || request.bind(snapshot.schema());
-    if let Some(bound) = within(BRIEF_PLANNING, UNCHARGED_REQUEST_BYTES, in_place) {
-        return bound;
-    }
-    let (request, schema) = (request.clone(), snapshot.schema().clone());
-    Box::pin(context.host.compute(Lane::Query, move || request.bind(&schema))).await
-}
-
-/// Planning a very long filter where it is would hold up every task on that async thread.
-/// The plan is boxed so that the futures which pass it along stay small.
-pub(crate) async fn plan<T: Send + 'static>(
-    context: &Context,
-    snapshot: Snapshot,
-    query: Query,
-    new: impl FnOnce(Snapshot, Query) -> T + Send + 'static,
-) -> Box<T> {
-    if Search::planning_cost(&query) <= BRIEF_PLANNING {
-        return Box::new(new(snapshot, query));
-    }
-    Box::pin(context.host.compute(Lane::Query, move || Box::new(new(snapshot, query)))).await
-}
-
-/// Where a search runs that is forecast to take `cost`.
-pub(crate) fn lane_for(cost: Duration) -> Lane {
-    match cost {
-        _ if cost > MEDIUM_SEARCH => Lane::Query,
-        _ if cost > BRIEF_SEARCH => Lane::Medium,
-        _ => Lane::Brief,
     }
 }

@@ -2,9 +2,8 @@
 
 use std::arch::x86_64::*;
 
-use super::batch::{Batch, Line, PANEL_ROWS, STEP_ROWS, prefetch_row};
+use super::batch::{Batch, Line, Offsets, PANEL_ROWS, STEP_ROWS, prefetch_row};
 use super::layout::{Factors, LANE_BYTES, LINE_BYTES, Weights};
-use super::panel::Offsets;
 
 /// # Safety
 /// `weights` must have a value for each dimension of the batch's shape, which has `FIELDS`, and

@@ -19,6 +19,14 @@ pub(super) const PANEL_ROWS: usize = 8;
 /// How far ahead of a scan its rows are requested from memory.
 pub(super) const PREFETCH_BYTES: usize = 6144;
 
+/// Turns the scores of [`Panel::ROWS`](super::Panel::ROWS) rows into distances.
+pub struct Offsets {
+    /// What is added to each row's scores.
+    pub added: [f32; PANEL_ROWS],
+    /// No distance is less.
+    pub least: f32,
+}
+
 /// Four bytes from each of [`STEP_ROWS`] rows, which fill one register.
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]

@@ -25,12 +25,12 @@ pub mod simd;
 #[cfg(test)]
 mod tests;
 
-pub use batch::{Batch, Gaps};
+pub use batch::{Batch, Gaps, Offsets};
 pub use layout::{
     CodeLayout, CodeRows, Factors, MAX_DIMENSIONS, Weights, Width, prefetch, prefetch_shared,
     prefetch_start,
 };
-pub use panel::{Offsets, Panel};
+pub use panel::Panel;
 pub use select::{list_bits, list_counted_bits, select};
 #[cfg(test)]
 pub use simd::for_each_instruction_set;

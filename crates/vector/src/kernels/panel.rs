@@ -3,7 +3,7 @@
 //! On x86 the centroids are interleaved, so that each lane of a register sums one dot product
 //! and no time goes on adding lanes together.
 
-use super::batch::{Line, PANEL_ROWS, STEP_ROWS};
+use super::batch::{Line, Offsets, PANEL_ROWS, STEP_ROWS};
 use super::simd::Simd;
 use super::{Batch, CodeRows, Weights, Width};
 
@@ -14,14 +14,6 @@ pub struct Panel<'a> {
     /// For each 16 centroids, each four bytes of their rows in turn. The last centroid fills gaps.
     #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only x86 reads it"))]
     interleaved: Vec<Line>,
-}
-
-/// Turns the scores of [`Panel::ROWS`] rows into distances.
-pub struct Offsets {
-    /// What is added to each row's scores.
-    pub added: [f32; PANEL_ROWS],
-    /// No distance is less.
-    pub least: f32,
 }
 
 impl<'a> Panel<'a> {

@@ -4,9 +4,8 @@ use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use crate::kernels::batch::{Line, PANEL_ROWS};
+use crate::kernels::batch::{Line, Offsets, PANEL_ROWS};
 use crate::kernels::layout::Weights;
-use crate::kernels::panel::Offsets;
 
 /// See [`crate::kernels::Panel::measure_nearest`]. It takes eight centroids at a time.
 ///

@@ -10,8 +10,7 @@ use freshet_model::{Error, Query, Schema, Selected, Stage};
 use freshet_search::{Merged, Partial, Seat, Snapshot, check_text_is_indexed};
 use parking_lot::Mutex;
 
-use super::divided::{Divided, sized, unusable};
-use super::work::Site;
+use super::work::{Site, sized, unusable};
 use crate::task::{Found, Task};
 
 /// Queries whose subqueries have been answered.
@@ -22,14 +21,26 @@ pub(crate) struct Filled {
     pub cache_hit_ratio: f64,
 }
 
-/// The caller holds the segments of `snapshot`.
-pub(crate) async fn fill(
+/// [`fill`], for a namespace that is searched on this node alone.
+pub(crate) async fn fill_here(
     site: Site<'_>,
-    divided: Option<&Divided>,
     snapshot: &Snapshot,
     bound: &[Query],
 ) -> Result<Filled, Error> {
-    let (host, mut selected, mut cache_hit_ratio) = (&site.context.host, Arc::default(), 1.0);
+    let search = move |_, stage, task: Task| async move {
+        site.perform(snapshot.clone(), &Mutex::default(), stage, &task).await
+    };
+    fill(&site.context.host, snapshot, bound, search).await
+}
+
+/// `search` does one stage's task, given the values so far. The caller holds the segments of `snapshot`.
+pub(crate) async fn fill<Searching: Future<Output = Result<(Found, f64), Error>>>(
+    host: &Host,
+    snapshot: &Snapshot,
+    bound: &[Query],
+    search: impl Fn(Arc<Selected>, Vec<Query>, Task) -> Searching,
+) -> Result<Filled, Error> {
+    let (mut selected, mut cache_hit_ratio) = (Arc::default(), 1.0);
     // Each turn takes away one level of nesting.
     loop {
         let stage = match next_stage(host, &selected, bound, snapshot).await {
@@ -38,10 +49,7 @@ pub(crate) async fn fill(
         };
         stage.iter().try_for_each(|query| check_text_is_indexed(snapshot, query))?;
         let task = Task::CountOrSearch(vec![Seat::default(); stage.len()]);
-        let (found, ratio) = match divided.map(|it| it.after(selected.clone())) {
-            Some(divided) => divided.perform(site, snapshot, &stage, &task).await?,
-            None => site.perform(snapshot.clone(), &Mutex::default(), stage.clone(), &task).await?,
-        };
+        let (found, ratio) = search(selected.clone(), stage.clone(), task).await?;
         cache_hit_ratio = ratio.min(cache_hit_ratio);
         let Found::Partials(partials) = found else { return Err(unusable()) };
         let bytes = partials.iter().map(Partial::resident_bytes).sum();

@@ -5,19 +5,23 @@ use std::time::Duration;
 
 use freshet_cache::NamespaceCache;
 use freshet_format::{Block, BlockKey, ReadError, Reader};
-use freshet_host::Account;
-use freshet_model::{Error, Name, Output, Projection, Query};
+use freshet_host::{Account, Host, Lane};
+use freshet_model::{Error, Name, Output, Projection, Query, Schema};
 use freshet_search::{
     Bound, Counting, PartSearch, Proximity, Search, Seat, Shortlist, Snapshot, Statistics,
 };
 use freshet_storage::errors::unavailable;
 use parking_lot::Mutex;
 
+use super::planning::{lane_for, plan};
+use super::{Replica, Usage};
 use crate::context::Context;
 use crate::loader::Loader;
 use crate::pins::MAX_UNCHARGED_BYTES;
-use crate::replica::{Replica, Usage, lane_for, plan};
 use crate::task::{Found, Task};
+
+/// Decoding or merging more than this is done in the query lane.
+pub(crate) const MAX_INLINE_BYTES: u64 = 32 << 10;
 
 /// One namespace on this node, which need not have a replica of it.
 #[derive(Clone, Copy)]
@@ -181,4 +185,22 @@ impl Run<'_> {
         Account::note_step();
         Ok(output)
     }
+}
+
+/// Does `work` on so many `bytes`: here if that is quick, and otherwise in the query lane.
+pub(crate) async fn sized<T: Send + 'static>(
+    host: &Host,
+    bytes: u64,
+    (queries, snapshot): (&[Query], &Snapshot),
+    work: impl FnOnce(&[Query], &Schema) -> T + Send + 'static,
+) -> T {
+    if bytes <= MAX_INLINE_BYTES {
+        return work(queries, snapshot.schema());
+    }
+    let (queries, schema) = (queries.to_vec(), snapshot.schema().clone());
+    host.compute(Lane::Query, move || work(&queries, &schema)).await
+}
+
+pub(crate) fn unusable() -> Error {
+    unavailable("the reply for one part of the namespace does not fit the query")
 }
