@@ -120,6 +120,7 @@ fn a_mass_start_takes_few_swaps_and_a_mass_failure_is_soon_repaired() {
 fn evicts_nobody(label: &str, length: Duration, fault: impl Fn(&Members) -> Box<dyn Any>) {
     measure(label, 10, async |members| {
         members.start(0..6).await;
+        members.await_sponsors().await;
         let (version, fault) = (members.version(), fault(members));
         sleep(length).await;
         drop(fault);
@@ -145,6 +146,7 @@ fn an_outage_of_the_bucket_or_the_whole_network_evicts_nobody() {
 fn an_outage_that_ends_unevenly_evicts_nobody() {
     tell(10, async |members| {
         members.start(0..6).await;
+        members.await_sponsors().await;
         let (world, version) = (&members.world, members.version());
         let outage = async |address| {
             let _cut = world.sever(Place::Process(address), Place::Bucket);
