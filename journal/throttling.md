@@ -150,4 +150,4 @@ Most of that excess was GETs of namespaces, probably probes made before the queu
 recurs or keeps growing cuts to 0.55. That build has had one run.
 
 **What is missed.** A full restart takes 20-24 s, of which starting and fencing take about 11.
-[Under a limit](bugs/full_restart_under_a_limit.md) it took longer, until that was traced.
+[Under a limit](bugs/full_restart_under_a_limit.md) it can take longer.

@@ -197,12 +197,16 @@ fn in_an_outage_no_read_waits_for_a_deletion_that_was_under_way_when_it_began() 
                         let (read, sent) =
                             (http::Request::builder().method(method).uri(&path), world.now());
                         let status = keys::send(client, node, read, body).await;
-                        let is_answer = sponsors > 0 && matches!(status, 200 | 404);
+                        let is_answer = sponsors > 0
+                            && !path.ends_with("/purge")
+                            && matches!(status, 200 | 404);
                         assert!(status == 503 || is_answer, "{path} got {status}");
                         assert!(world.now() - sent < ms(500), "{path} waited");
                     }
-                    // The check of the history judges such an answer.
-                    client.try_once(owner, NAME, READ, ms(500)).await;
+                    // The check of the history judges such answers.
+                    for node in 0..3 {
+                        client.try_once(node, NAME, READ, ms(500)).await;
+                    }
                 };
                 let deletion = client.try_once(owner, NAME, Operation::Delete, ms(40_000));
                 tokio::join!(biased; deletion, outage);

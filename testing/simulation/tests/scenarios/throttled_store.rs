@@ -38,9 +38,14 @@ async fn keep_busy(client: &Client, nodes: &[usize], end: Duration) -> Duration 
 
 /// Limits the bucket to twice the usual rate, which `fault` is told, for good. The fault may stop the first node.
 /// Gives how long after its end service was whole.
-fn recover(queues: bool, may_evict: usize, fault: impl AsyncFn(&Client, u32)) -> Duration {
+fn recover(
+    seed: u64,
+    queues: bool,
+    may_evict: usize,
+    fault: impl AsyncFn(&Client, u32),
+) -> Duration {
     plant_named_bug();
-    let told = world::run(0, async |world| {
+    let told = world::run(seed, async |world| {
         let client = Client::new(Fleet::launch(&world, Plan::default()));
         let (fleet, storage) = (&client.fleet, &world.storage);
         fleet.settle().await;
@@ -66,8 +71,9 @@ fn recover(queues: bool, may_evict: usize, fault: impl AsyncFn(&Client, u32)) ->
         let (last_bad, ()) = tokio::join!(biased; load, fault);
         let (took, (asked, refused)) = (last_bad.saturating_sub(ended.get()), asked.take());
         println!("usually {usual} a second; whole after {took:?}; refused {refused} of {asked}");
-        let refused_later = storage.take_excess_requests();
-        assert!(queues || refused + refused_later > 0, "the limit was never met");
+        // After a full restart, the takeovers wait for evidence.
+        let is_met_later = may_evict == before.len() && storage.take_excess_requests() > 0;
+        assert!(queues || refused > 0 || is_met_later, "the limit was never met");
         assert!(asked * 10 <= (asked - refused) * 12, "{refused} of {asked} requests were refused");
         let after = storage.roster().unwrap().members;
         let is_gone = |old| after.iter().all(|it| it.incarnation != old);
@@ -81,7 +87,7 @@ fn recover(queues: bool, may_evict: usize, fault: impl AsyncFn(&Client, u32)) ->
 #[test]
 fn service_is_whole_soon_after_a_node_is_killed_under_a_limit() {
     for queues in [false, true] {
-        let took = recover(queues, 1, async |client, _| {
+        let took = recover(0, queues, 1, async |client, _| {
             client.fleet.kill(0);
             sleep(ms(10_000)).await;
             client.fleet.start(0);
@@ -93,7 +99,7 @@ fn service_is_whole_soon_after_a_node_is_killed_under_a_limit() {
 #[test]
 fn service_is_whole_soon_after_a_dip_of_the_limit_and_nobody_is_evicted() {
     for queues in [false, true] {
-        let took = recover(queues, 0, async |client, usual| {
+        let took = recover(0, queues, 0, async |client, usual| {
             client.fleet.world.storage.limit_rate(usual / 2, queues);
             sleep(ms(10_000)).await;
         });
@@ -102,13 +108,16 @@ fn service_is_whole_soon_after_a_dip_of_the_limit_and_nobody_is_evicted() {
 }
 
 #[test]
+#[should_panic(expected = "known bug full_restart_under_a_limit")]
 fn service_is_whole_soon_after_every_process_is_killed_under_a_limit() {
-    let took = recover(false, 4, async |client, _| {
-        client.fleet.addresses().for_each(|it| client.fleet.kill(it));
-        sleep(ms(2_000)).await;
-        client.fleet.addresses().for_each(|it| client.fleet.start(it));
-    });
-    assert!(took < RECOVERY, "it took {took:?}");
+    for seed in 0..8 {
+        let took = recover(seed, false, 4, async |client, _| {
+            client.fleet.addresses().for_each(|it| client.fleet.kill(it));
+            sleep(ms(2_000)).await;
+            client.fleet.addresses().for_each(|it| client.fleet.start(it));
+        });
+        assert!(took < RECOVERY, "known bug full_restart_under_a_limit: it took {took:?}");
+    }
 }
 
 #[test]

@@ -75,11 +75,10 @@ fn a_deposed_owner_does_not_raise_the_floor_for_an_entry_in_place_of_lost_seals(
 }
 
 /// The successor reads the floor before the owner's swap lands, and the log after the entry is lost.
-fn lose_an_entry_amid_a_takeover(is_owners_floor_first: bool) {
+fn lose_an_entry_amid_a_takeover(is_owners_floor_first: bool, sponsors: usize) {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
-        // Sponsors would show the loss before the floor does.
-        (plan.indexers, plan.sponsors) = (0, 0);
+        (plan.indexers, plan.sponsors) = (0, sponsors);
         let client = &Client::new(Fleet::launch(&world, plan));
         client.fleet.settle().await;
         let (owner, other) = create(client).await;
@@ -95,14 +94,19 @@ fn lose_an_entry_amid_a_takeover(is_owners_floor_first: bool) {
             world.storage.overwrite(&slot(NAME, 1, 1), None);
             world.evict(owner);
             sleep(ms(500)).await;
-            let before = client.attempt(other, NAME, &READ, None, ms(5_000)).await;
-            assert!(is_answered(&before), "{before:?}");
+            let path = format!("/v2/namespaces/{NAME}/query");
+            let query = || client.status_of(other, "POST", path.clone(), json!({"top_k": 1}));
+            if sponsors == 0 {
+                let before = client.attempt(other, NAME, &READ, None, ms(5_000)).await;
+                assert!(is_answered(&before), "{before:?}");
+            } else {
+                assert_eq!(query().await, 500, "sponsors show the loss before the floor does");
+            }
             for hold in held {
                 drop(hold);
                 sleep(ms(3_000)).await;
             }
-            let path = format!("/v2/namespaces/{NAME}/query");
-            client.status_of(other, "POST", path, json!({"top_k": 1})).await
+            query().await
         };
         let removal = remove(2);
         let write = client.attempt(owner, NAME, &removal, None, ms(20_000));
@@ -114,12 +118,16 @@ fn lose_an_entry_amid_a_takeover(is_owners_floor_first: bool) {
 
 #[test]
 fn an_entry_is_not_acknowledged_on_the_floor_of_a_successor_that_missed_it() {
-    lose_an_entry_amid_a_takeover(false);
+    for sponsors in [0, 3] {
+        lose_an_entry_amid_a_takeover(false, sponsors);
+    }
 }
 
 #[test]
 fn a_successor_reports_a_lost_entry_that_the_floor_came_to_mention_after_its_claim() {
-    lose_an_entry_amid_a_takeover(true);
+    for sponsors in [0, 3] {
+        lose_an_entry_amid_a_takeover(true, sponsors);
+    }
 }
 
 #[test]
