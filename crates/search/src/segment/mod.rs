@@ -157,7 +157,7 @@ pub(crate) enum Access<'a> {
     Null,
     Column(&'a Column),
     /// It was not filterable when the segment was built, or its strings are too alike, so only the row table has it.
-    /// Or the segment [lags](lagging).
+    /// Or the segment lags behind the schema.
     Rows,
 }
 

@@ -3,9 +3,11 @@
 use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
+use http::HeaderName;
 
 /// Bounds a chunk's size with its extensions, and each trailer.
 const MAX_LINE_BYTES: usize = 4 << 10;
+const MAX_TRAILERS: u8 = 16;
 
 /// What comes next of a body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,8 +17,8 @@ pub(super) enum Framing {
     ChunkSize,
     /// So many bytes, and then the end of a line.
     Chunk(u64),
-    /// These are passed over.
-    Trailers,
+    /// These are passed over. So many more may come.
+    Trailers(u8),
     /// Nothing more can be read.
     Broken,
 }
@@ -68,11 +70,15 @@ impl Framing {
     fn after(self, line: &[u8]) -> Option<Self> {
         match (self, line) {
             (Self::Chunk(_), []) => Some(Self::ChunkSize),
-            (Self::Trailers, []) => Some(Self::Length(0)),
-            (Self::Trailers, _) => Some(self),
+            (Self::Trailers(_), []) => Some(Self::Length(0)),
+            (Self::Trailers(left), _) => {
+                HeaderName::from_bytes(&line[..line.iter().position(|byte| *byte == b':')?])
+                    .ok()?;
+                Some(Self::Trailers(left.checked_sub(1)?))
+            }
             (Self::ChunkSize, _) => {
                 let size = number(line.split(|byte| *byte == b';').next()?.trim_ascii_end(), 16)?;
-                Some(if size == 0 { Self::Trailers } else { Self::Chunk(size) })
+                Some(if size == 0 { Self::Trailers(MAX_TRAILERS) } else { Self::Chunk(size) })
             }
             _ => None,
         }

@@ -72,6 +72,10 @@ fn a_body_whose_end_is_in_doubt_is_refused() {
     let chunks = chunks.into_iter().chain(["1\r\na\n", "10000000000000001\r\na\r\n", &long]);
     let texts = (headers.into_iter().map(|it| format!("POST / HTTP/1.1\r\n{it}\r\n\r\n")))
         .chain(chunks.map(|it| format!("{CHUNKED}{it}")))
+        .chain(
+            ["GET / HTTP/1.1\r\n".into(), "a: 1\r\n".repeat(17)]
+                .map(|trailers: String| format!("{CHUNKED}0\r\n{trailers}\r\n")),
+        )
         .chain([CHUNKED.replace("1.1", "1.0")]);
     for (text, step) in texts.flat_map(|it| [(it.clone(), 1), (it, 1 << 20)]) {
         assert_eq!(read(&format!("{text}0\r\n\r\n"), step), Err(NoRequest::Malformed), "{text:?}");
