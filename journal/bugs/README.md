@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 696: 1 open, 1 partly fixed, 28 limit, 652 fixed, 11 withdrawn, 3 refuted.
+There are 699: 1 open, 1 partly fixed, 28 limit, 655 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -169,6 +169,7 @@ There are 696: 1 open, 1 partly fixed, 28 limit, 652 fixed, 11 withdrawn, 3 refu
 | [backup_mixes_two_instants](backup_mixes_two_instants.md) | fixed | wrong answer | A backup had a write, but not a setting that was made before it |
 | [backup_tools_accept_a_mistyped_name](backup_tools_accept_a_mistyped_name.md) | fixed | wrong answer | A name that matched nothing was a success |
 | [blank_line_shifts_numbered_rows](blank_line_shifts_numbered_rows.md) | fixed | wrong answer | A null in a CSV file of one column shifted the ids of all later rows |
+| [borrowed_path_not_returned](borrowed_path_not_returned.md) | fixed | wrong answer | Across namespaces, a path was left out of the rows of those that did not declare it |
 | [busy_node](busy_node.md) | fixed | wrong answer | A busy node gave a new namespace a reduced effort |
 | [changed_queries](changed_queries.md) | fixed | wrong answer | After the queries changed, the next ones got the old ones' effort |
 | [copy_of_refused_deferral_is_applied](copy_of_refused_deferral_is_applied.md) | fixed | wrong answer | A late copy of a deferred call was applied after that call had been refused |
@@ -329,6 +330,7 @@ There are 696: 1 open, 1 partly fixed, 28 limit, 652 fixed, 11 withdrawn, 3 refu
 | [gap_revives_revoked_key](gap_revives_revoked_key.md) | fixed | security | A gap in the key file gave a revoked key the next entry's rights |
 | [groups_return_rows_unaudited](groups_return_rows_unaudited.md) | fixed | security | Groups and the recall call returned rows that were not logged |
 | [heirs_second_key_is_no_handover](heirs_second_key_is_no_handover.md) | fixed | security | A tenant's old name can reach its heir's rows, if the inheriting entry is deleted before the handover |
+| [holder_loosens_tokens_filter](holder_loosens_tokens_filter.md) | fixed | security | A token's holder could loosen its filter with `unknown_attributes` |
 | [key_file_fails_open](key_file_fails_open.md) | fixed | security | One syntax error in the key file kept every revoked key working |
 | [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |
 | [lone_revoked_reader_opens_prefix](lone_revoked_reader_opens_prefix.md) | fixed | security | A reader's revoked entry opened a departed tenant's prefix |
@@ -356,6 +358,7 @@ There are 696: 1 open, 1 partly fixed, 28 limit, 652 fixed, 11 withdrawn, 3 refu
 | [store_echoes_token_into_log](store_echoes_token_into_log.md) | fixed | security | A session token that the store echoed reached the log |
 | [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
 | [tools_key_becomes_admin_key](tools_key_becomes_admin_key.md) | fixed | security | A client's key that was left in a shell became a node's admin key |
+| [undeclared_path_reads_as_null](undeclared_path_reads_as_null.md) | fixed | security | Across namespaces, an undeclared path read as null, and so passed a token's filter |
 | [unlisted_name_is_not_erased](unlisted_name_is_not_erased.md) | fixed | security | On SeaweedFS, a purge or an erasure of `docs.versions` left its rows |
 | [woken_node_serves_revoked_rows](woken_node_serves_revoked_rows.md) | fixed | security | A node that woke from a pause answered a query under a revoked key |
 | [abandoned_reads_stay](abandoned_reads_stay.md) | fixed | crash or hang | What an indexer's abandoned job had read stayed in memory beside the next job's |

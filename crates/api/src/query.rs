@@ -86,7 +86,7 @@ enum VectorEncoding {
 
 #[derive(PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum UnknownAttributes {
+pub(crate) enum UnknownAttributes {
     Error,
     Null,
 }

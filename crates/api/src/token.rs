@@ -15,6 +15,7 @@ use serde_json::value::RawValue;
 use crate::fields::{Fields, raw_json, with_changed};
 use crate::filter::parse_filter;
 use crate::json::{Elements, count, inside_array, is_object, parse_body, parse_part};
+use crate::query::UnknownAttributes;
 
 /// A token must fit a header, also at a proxy that allows that only 8 KiB.
 const MAX_FILTER_BYTES: usize = 5000;
@@ -85,6 +86,12 @@ pub fn render_token(token: &str, expires_ms: i64) -> Vec<u8> {
 pub fn with_filter(body: &[u8], filter: &str) -> Result<Vec<u8>, Error> {
     let filter: &RawValue = serde_json::from_str(filter).expect("a token's filter has been parsed");
     let mut outer = Fields::parse_body(body)?;
+    // It would hold for `filter` too, whose negated test of a misspelt attribute would then pass every row.
+    if outer.get("unknown_attributes")? == Some(UnknownAttributes::Null) {
+        refuse!(
+            "with a token, `unknown_attributes` cannot be `null`: declare the attribute in the schema"
+        );
+    }
     match outer.take::<Elements<Box<RawValue>, MAX_SUBQUERIES>>("queries")? {
         None => join(&mut outer, filter, 0)?,
         Some(Elements(queries)) => {

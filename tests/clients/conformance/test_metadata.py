@@ -166,3 +166,52 @@ def test_a_path_that_one_namespace_declares_is_read_in_the_others(namespace):
     filters = ["And", [["source.page", "Eq", 4], ["new", "Eq", None]]]
     found = send("POST", "/v2/query", {"namespaces": [namespace.name, other.name], "top_k": 5, "filters": filters, **NULL})
     assert sorted(row["id"] for row in found.ok()["rows"]) == [1, 2]
+
+
+def across(namespaces, headers=None, **query):
+    return send("POST", "/v2/query", {"namespaces": [it.name for it in namespaces], "top_k": 9, **query}, headers)
+
+
+def token_for(filters):
+    token = send("POST", "/v1/tokens", {"prefix": "", "filters": filters}).ok()["token"]
+    return {"Authorization": f"Bearer {token}"}
+
+
+def test_a_path_that_one_namespace_declares_is_returned_from_the_others(namespace):
+    other = Namespace(indexed=namespace.indexed)
+    namespace.write(schema=paths(page="int"), upsert_rows=[{"id": 1, "source": {"page": 4}, "n": 1}])
+    other.write(upsert_rows=[{"id": 2, "a": "x", "source": {"page": 5}}, {"id": 3, "source": {}}])
+    for query in [{}, {"filters": ["source.page", "NotEq", 0]}]:
+        rows = across([namespace, other], include_attributes=["a", "n", "source.page"], **query).ok()["rows"]
+        assert [(row.get("a"), row.get("n"), row.get("source.page")) for row in rows] == [(None, 1, 4), ("x", None, 5), (None, None, None)]
+
+
+@pytest.mark.parametrize("is_nested_first", [False, True])
+@pytest.mark.parametrize(
+    "write, reason",
+    [
+        ({"upsert_rows": [{"id": 1, "m.a.sealed": False}]}, "nesting"),
+        ({"upsert_rows": [{"id": 1, "m.a": {}}], "schema": {"m.a": {"type": "json", "paths": {"sealed": "bool"}}}}, "nesting"),
+        ({"upsert_rows": [{"id": 1, "m": "text"}]}, "`paths`"),
+    ],
+    ids=["flat", "path_of_another", "unknown"],
+)
+def test_an_undeclared_path_is_not_null_whatever_another_namespace_has(write, reason, is_nested_first):
+    both = sorted([Namespace(), Namespace()], key=lambda it: it.name, reverse=is_nested_first)
+    both[0].write(**write)
+    both[1].write(upsert_rows=[{"id": 2, "m": {"a": {"sealed": True}}}])
+    unsealed = ["m.a.sealed", "NotEq", True]
+    across(both, filters=unsealed, **NULL).refused(400, saying=reason)
+    across(both, include_attributes=["m.a.sealed"], **NULL).refused(400)
+    across(both, token_for(unsealed)).refused(400, saying=reason)
+    assert [row["id"] for row in across(both, include_attributes=reason == "nesting").ok()["rows"]] == [1, 2]
+
+
+def test_the_holder_of_a_token_cannot_make_its_unknown_attribute_null(plain):
+    plain.write(upsert_rows=[{"id": 1, "walled": ["ann"]}, {"id": 2}])
+    misspelt, right = (token_for([name, "NotContains", "ann"]) for name in ["waled", "walled"])
+    path = f"{plain.v2}/query"
+    for query in [{"top_k": 9, **NULL}, {"queries": [{"top_k": 9}], **NULL}, {"queries": [{"top_k": 9, **NULL}]}]:
+        send("POST", path, query, misspelt).refused(400, saying="`unknown_attributes`")
+    across([plain], misspelt, **NULL).refused(400, saying="`unknown_attributes`")
+    assert send("POST", path, {"top_k": 9, "unknown_attributes": "error"}, right).ok()["rows"] == [{"id": 2}]

@@ -6,8 +6,8 @@
 use super::limits::MAX_ATTRIBUTES_EVER;
 use super::{QueryRequest, excerpt};
 use crate::{
-    Attribute, Computation, Document, Error, Name, Output, Query, Schema, VectorAttribute, Vectors,
-    refuse,
+    Attribute, Computation, Document, Error, Name, Output, Query, ScalarType, Schema,
+    VectorAttribute, Vectors, refuse,
 };
 
 /// Together with one namespace's own, they must still have a [`VectorId`](crate::VectorId) each.
@@ -30,6 +30,8 @@ struct Clash {
 #[derive(Clone, Copy, PartialEq)]
 enum Respect {
     Type,
+    /// The name may lead into a `json` value there, but is no path of it.
+    Nesting,
     Metric,
     Model,
     FullTextSearch,
@@ -64,7 +66,27 @@ impl JointSchema {
                 );
             }
         }
+        schemas.iter().for_each(|(name, member)| joint.check_nesting(name, member));
         Ok(joint)
+    }
+
+    /// What `member` lacks is null in its rows, unless they may have it inside a `json` value. Only a path of that
+    /// very value can read it there.
+    fn check_nesting(&mut self, namespace: &Name, member: &Schema) {
+        for (_, whole) in member.live_attributes().filter(|(_, it)| it.element == ScalarType::Json)
+        {
+            freshet_governor::spend(self.schema.attributes.len() as u64);
+            let prefix = format!("{}.", whole.name);
+            let inside = self.schema.live_attributes().map(|(_, it)| it).filter(|it| {
+                it.name.starts_with(&prefix) && it.as_path().is_none_or(|(of, _)| of != whole.name)
+            });
+            for name in Vec::from_iter(inside.map(|it| it.name.clone())) {
+                freshet_governor::spend((member.attributes.len() + self.clashes.len()) as u64);
+                if member.attribute(&name).is_none() {
+                    self.note(namespace, &name, Respect::Nesting);
+                }
+            }
+        }
     }
 
     fn add_attribute(&mut self, namespace: &Name, theirs: &Attribute) {
@@ -76,6 +98,11 @@ impl JointSchema {
             };
         };
         let ours = &mut self.schema.attributes[usize::from(id.0)];
+        // The joint one must be `json` too, or its undeclared paths would pass for unknown attributes.
+        if theirs.element == ScalarType::Json && ours.element != ScalarType::Json {
+            *ours = theirs.for_another_schema();
+            return self.note(namespace, &theirs.name, Respect::Type);
+        }
         if ours.untyped && theirs.array {
             (ours.element, ours.untyped) = (theirs.element, theirs.untyped);
         }
@@ -185,7 +212,9 @@ impl Clash {
         let Some((id, _)) = schema.attribute(&self.attribute) else { return };
         let attribute = &mut schema.attributes[usize::from(id.0)];
         match self.respect {
-            Respect::Type | Respect::Metric | Respect::Model => attribute.dropped = true,
+            Respect::Type | Respect::Nesting | Respect::Metric | Respect::Model => {
+                attribute.dropped = true
+            }
             Respect::FullTextSearch => attribute.full_text_search = None,
             Respect::Filterable => attribute.filterable = false,
             Respect::Glob => attribute.glob = false,
@@ -199,6 +228,7 @@ impl Respect {
     fn name(self) -> &'static str {
         match self {
             Self::Type => "type",
+            Self::Nesting => "nesting",
             Self::Metric => "`distance_metric`",
             Self::Model => "model",
             Self::FullTextSearch => "`full_text_search` setting",

@@ -134,10 +134,14 @@ impl Merging {
                 self.memory.grow(self.partial_bytes)?;
             }
             Found::Rows(rows) => {
+                // The part read them under this schema, and so also at paths that only others declare.
+                let joint = self.joint.as_ref().filter(|_| part.needs_schema);
+                let extended = joint.map(|joint| part.schema.extended_to(joint));
+                let theirs = extended.as_ref().unwrap_or(&part.schema);
                 for (query, rows) in rows.into_iter().enumerate() {
                     for mut row in rows {
                         self.memory.grow(row.document.resident_bytes().max(row.logical_bytes()))?;
-                        schema.adopt(&mut row.document, &part.schema);
+                        schema.adopt(&mut row.document, theirs);
                         self.rows.insert((query, number, row.document.id.clone()), row);
                     }
                 }
