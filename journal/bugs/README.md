@@ -4,12 +4,13 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 699: 1 open, 1 partly fixed, 28 limit, 655 fixed, 11 withdrawn, 3 refuted.
+There are 702: 1 open, 1 partly fixed, 31 limit, 655 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
 | [full_restart_under_a_limit](full_restart_under_a_limit.md) | partly fixed | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
 | [throttle_misses_its_bounds](throttle_misses_its_bounds.md) | open | lost service | Processes share a bucket's rate limit unequally, and keep badly to a low one |
+| [bare_json_number_rounded](bare_json_number_rounded.md) | limit | lost data | A bare number in a `json` attribute is rounded to a float |
 | [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | limit | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
 | [lost_last_entry](lost_last_entry.md) | limit | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
 | [missing_head](missing_head.md) | limit | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
@@ -18,6 +19,7 @@ There are 699: 1 open, 1 partly fixed, 28 limit, 655 fixed, 11 withdrawn, 3 refu
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | limit | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | limit | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | limit | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
+| [vector_forgets_its_model](vector_forgets_its_model.md) | limit | wrong answer | A vector can be filled by two models |
 | [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | limit | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | limit | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | limit | lost service | An old SDK cannot delete one name twice in five minutes without a key |
@@ -27,6 +29,7 @@ There are 699: 1 open, 1 partly fixed, 28 limit, 655 fixed, 11 withdrawn, 3 refu
 | [woken_router_refuses_new_write](woken_router_refuses_new_write.md) | limit | lost service | A router that has just woken from a freeze can refuse a new write with a 503 |
 | [carried_backup_keeps_deleted_rows](carried_backup_keeps_deleted_rows.md) | limit | broken promise | A namespace that backups carry forward keeps its deleted rows there |
 | [followers_need_the_owner](followers_need_the_owner.md) | limit | broken promise | Without their owner, followers read the bucket and cannot answer every query |
+| [import_embeds_null_vector](import_embeds_null_vector.md) | limit | broken promise | An import embeds a row whose vector was null |
 | [limits_overshot](limits_overshot.md) | limit | broken promise | Limits on namespaces can be overshot |
 | [long_queries_are_held](long_queries_are_held.md) | limit | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [pins_move_together](pins_move_together.md) | limit | broken promise | Pins that move to one node pass a key's limit |
