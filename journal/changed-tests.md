@@ -518,3 +518,82 @@ Another read the later ones, up to `0050471a`.
 | `9be16450` | Two tests wait until the namespace is at home | As strict |
 
 Two of the deleted tests of keys have since been put back. Three new tests of backups became expected failures when their fixes were undone, with the same steps. Nobody else has read that.
+
+## Since `09e5dc34`
+
+A language model that wrote none of these read each, up to `fe7e3798`, and built and ran nothing. There are no merges.
+It compared the names of all tests before and after, and the unit tests inside source files. *Withdrawn* means looser because the decision named gave that promise up.
+The authors' own lists are [marks](retired-tests/marks.md) and [outages](retired-tests/outage.md).
+
+### Looser without need
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `394b00ef` a write no longer waits for its floor: `lose_an_entry_amid_a_takeover` | Its two tests no longer run with sponsors | **Looser** than needed. Only the answered first query had to go. That no acknowledged write is silently lost is still promised with sponsors, and in no story of `damage/marks.rs` does an evicted owner run on |
+| `99d9ccc6` warm queries are no longer refused: `in_an_outage_no_read_waits_for_a_deletion_that_was_under_way_when_it_began` | With sponsors, any of nine reads may get a 200 or a 404. One further read, at the owner, is judged | **Looser** than needed. A purge's status needs the bucket, and `5a1fb2b7` refuses it again, so L10 still promises its 503. No answer through the other two nodes is judged |
+| `fe7e3798` a full restart under a limit now recovers in time | An expected failure must pass. In all three tests of `recover`, a refusal at any time in the 50 s shows that the limit was met | Stricter for the restart. Slightly **looser** for the other two, which needed a refusal by 5 s after the fault. The bound of 1.2 still ends there, before the restart's takeovers, so it does not see them |
+
+All three were then mended as the reader proposed, but for one new bound: that the restart's later requests, too, are at most 1.2 times those served. That is not checked.
+
+### Looser for a reason that decisions 1 to 5 do not name
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `a19fd16d` expect an int to widen, an object to be kept and a longer id to be taken | Refusals of `int` to `float`, of objects and of ids over 64 bytes give way to refusals that remain. The fuzzer follows a widened attribute. Two imports fail for another reason | **Looser,** as the planned feature needs, and as strict about what is still refused. It narrows W14. The old refusals are still tested while `format-8` is off |
+| `c9094627` two refusals of older SDKs are limits | Two expected failures now assert the refusal, and that nothing changed | No passing check is lost, and the scenario now also checks the rows. But it narrows W11, and both bugs are of class C, which decision 9 does not cover. It follows from decision 1's keeping the retry counts. The Python test has not been run |
+| `23abb480` `embed`, `Embed` and reranking are no longer refused | Four rows that expected "not supported" go, and `embed` leaves `NOT_BUILT` | As strict: they are built, and `wire/models.rs` has their refusals |
+
+### Withdrawn
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `394b00ef` (`commits.rs`) | A write's PUTs are kept out for 1 s before the switch to a copy, where it was 300 ms | Withdrawn, by decision 4, and no further than needed: the code checks again from exactly 1 s |
+| `394b00ef` (`damage/acknowledgments.rs`) | With sponsors, a damaged floor is written anew within 1.5 s. `a_follower_shows_no_entry_that_only_the_floor_mentions` runs only without them | Withdrawn, by decision 4. The second now runs without sponsors, where it had been left out. No story has a follower probe while a sponsored write waits for a late floor |
+| `394b00ef` (`absences.rs`, `other_stores.rs`) | Three expected failures about copies of the bucket go. A follower's becomes a passing test with sponsors, and goes without them | Withdrawn, by decisions 5 and 9. All are of class B, and none passed |
+| `99d9ccc6` (`failover.rs`, `status_command.rs`, `moves.rs`, `spreading.rs`) | Four tests of refusals in an outage run without sponsors, or on a name that is not open | Withdrawn, by decision 3. Their times are the same, and answers are now required with sponsors |
+| `99d9ccc6` (`freshness/tests.rs`) | An idle node keeps its sponsors | Withdrawn, by decision 3 |
+| `c6c96c4e` an owner that may be stale has to lose its peers too | The same 503, under a wider cut | Withdrawn, by decision 3 |
+| `1718c438`, `f5e19c96` (the seeds) | Processes that presume death say so, and no longer stand for any wrong evidence | Withdrawn, by decision 3. `Secede` fences a live owner where that must still be harmless |
+
+### As strict, or stricter
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `394b00ef` (`commits.rs`, `cold_opens.rs`, `scripts/test`) | Writes have one round trip less, and fewer swaps of the floor. The lag of 0 must pass. Two more tests run without sponsors | Stricter |
+| `394b00ef` (`cheap_openings.rs`) | Three writes 1.5 s apart, where two came together | As strict: it still needs the same owner in epoch 2 |
+| `d1729545`, `c9094627` | The queue under a low limit, and a purge's second resend, must pass | Stricter, with the same bounds |
+| `0ba1991c` bound the roster's reads by the schedule | About 24 reads in a second, and up to 60 more only for queries that were late. It was 80 | Stricter |
+| `7c3bd9a9` end the loss of large packets before the last read | The fault ends after the story's own check. Another test draws no tickets | As strict about evictions. The old test was wrong: no forwarded reply could arrive for its last read |
+| `96d71f2a`, `99d9ccc6` (`monitoring.rs`) | A pause provokes the hedge. One more metric must move, and one more alert fires in `alerts.test.yml` | Stricter |
+| `1718c438` (the seeds) | Clocks stand still in half of the plans that allow it. There is a new fault and a new theme | The mend that was asked for. Half as many runs freeze a clock, so the planted bugs that need one must be run again |
+| `68f93849`, `fc2d70be` (the seeds) | The new demand for answers in an outage leaves out absent and uncached namespaces, after four seeds failed | Stricter than `09e5dc34`, which had no such demand. Decision 3 excepts uncached data, and the manual now excepts a creation. A run in which no node serves the namespace 2 s into the outage is skipped too, so only the stories would notice one that was wrongly closed at once |
+| `57311cea`, `9b229edd`, `58236532`, `68b2ad06` (the seeds, partly not marked) | New faults, queries, guards and embedding. The reader of stored versions ignores negative integers | Stricter. Stamps and scores are never negative, and the reference judges the new 409. The 2,400 fixed seeds have neither embedding nor JSON |
+| `3070a64b` (the seeds, not marked) | Approximate queries with an odd limit give a `cluster_share` | As strict in each answer. Plain `ANN` is now asked half as often, and never for one row |
+| `19903c63` (the fault run) | One round in eight cuts half of the processes off the bucket, in place of one to three single faults | Stricter about staleness. Its searches in an outage are only counted: **it passes if none is answered** |
+| `90cdffbc` turn a packed answer into a refusal too | The test's wire follows the new form | As strict. The refusal would otherwise not be staged |
+| `d9d6dbb1` give the turnover the room for blocks that it had | 3.25 MiB, where it was 4 | As strict: that is thirteen sixteenths, which is what blocks had |
+| `317ac5e5` (not marked) | A unit test gives its two digests to two requests. The emulator checks a CRC, and the benchmark sends one | As strict. The fault run still sends an MD5, so only one test damages a PUT under a CRC |
+| `320db13f` record what a write now costs | Five cases of writes. A first write has 3 GETs for 2, and 493 allocations for 442. Steady writes have a third more GETs and a third fewer PUTs | Slightly **looser** in GETs, for the reading back that lets the lag of 0 pass. Stricter in PUTs. The queries' costs were not recorded again after `fd22e2e9` |
+| `57ab6f44` tell the story of a stuck indexer within the time that its upload is held | A new test was retimed after it failed | The first form was wrong, since a held upload times out. The reader found no record that it fails without its fix |
+| `f5e19c96`, `fd22e2e9`, `e03cef36`, `57311cea`, `7696344a`, `2bfbb26b`, `603dca81` (planted bugs) | Eight patches follow the code, and 11 bugs are added | As strict by reading: none is removed, and all pass `git apply -C1 --check`. But `caught.toml` is from before the seeds changed, and the authors did not run `scripts/plant-bugs`. `claim-ignores-mark` and `probe-asks-no-sponsor` have never been seen to fail their stories |
+| `adb8af27`, `bd051125` (the models) | `outage.pml` and `marks.pml` are added. A comment changes in `evidence.pml` | Stricter. No model has both, though the design asks for decisions 2 to 4 to be checked together |
+| Other commits (not marked) | Fixtures gain a field or an argument, helpers are more visible, and CI gains the part `inference` | No existing check changed |
+
+### The promises
+
+| Rows of `testing/promises.md` | Verdict |
+|---|---|
+| W32, W33, S26, T10 | Stricter |
+| L10, L19 | Withdrawn in part, by decision 3 |
+| S12, S13 | Withdrawn in part, by decision 4, for just the two cases that it gives back |
+| Q27 | Narrowed to queries without a `cluster_share`, by decision 6. No test of it changed |
+| W11, W14 | **Narrowed** with no decision that names them, as above. W11 lacks the mark *Changed on purpose* |
+| W26 | Stricter about the loss of a node. An address now begins a change for 75 s, where the code allowed four minutes. No existing test changed for that |
+| B2, B10 | **Out of date.** They still list `no_write_is_acknowledged_on_a_copy_that_is_exactly_current` and `a_node_that_wakes_on_a_copy_and_reaches_no_peer_answers_no_query_from_it` as expected to fail, and both are deleted. To mend it, link to the two limits instead |
+| L4 | A test is renamed |
+| WM1-6, M1-8, F29, L51, L52, K60, K61 | New, and every test that they name exists |
+
+### New tests
+
+None of the 145 tests with a new name asserts nothing. Seven have no assertion of their own, and their helpers have them. Most of the rest were only searched for an assertion.
+Two are ignored for their need of `unshare`, and `scripts/test` runs those too.

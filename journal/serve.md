@@ -51,3 +51,12 @@ On ext4, in a debug build on four busy cores, a write by itself took 45 ms, whic
 It is ready in 0.3 s. After `kill -9` it answered a query in 0.7 s, and took a write in 4.6 s, since evidence of an end counts only after 4 s.
 
 From an empty folder to the manual's hybrid query took 15 s, once: 3 s for the environment, 10 s for `pip install` of the wheel and the SDK from a nearby cache, and 2 s for the program.
+
+## A full drive, and a lost cache
+
+A tester filled the drive through the API, and could not empty it again, since a deletion begins with a write. Refusing log entries in the store was the first idea.
+But an owner gives its namespace up when an entry cannot be stored, and the next must write a seal. So the node refuses writes that add rows while the last twentieth is left, where it checks quotas.
+The store keeps half of that from large objects, so that a merge cannot take the room of a head. Deleting rows may still not free their space, since that takes a rewrite. Deleting a namespace does.
+
+The locks that show a process's end lay in the cache folder, which may be lost at any time. They now lie in `--data`.
+Both have a test on real processes, under `unshare`. Neither was run without its fix.

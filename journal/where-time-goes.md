@@ -45,3 +45,36 @@ The memory cache is a tenth of the data, as in the scenario's local form.
 - The first bucket had 28 machines of 2 cores. One of them was three times as slow as the rest, and since every job touches every emulator, the load crawled at 20,000 rows a second. Larger machines had the slack to hide most of that.
 - Twelve generators were paused for 100 s of the load, to let the slow emulator's queue drain before its drive filled. The others' rate more than doubled meanwhile.
 - Cloud stores spread a hot object over many machines, and this bucket does not. So the time to load says little about them.
+
+## A change that made it worse
+The obvious cure was to let a follower that the load calls for displace other namespaces, if it does half of the node's mean work for each byte, and to rank its namespace by that work.
+[The patch](prototypes/followers-in-full-caches.patch) passed its unit test. On a new cluster of the same size, **four queries in five were refused.**
+
+A node whose cores are stolen is always *busy*, so dozens of namespaces asked for more replicas. The rule that declined them had been the only brake. Each node took on 6 to 24, and the demand on its disk rose to twice its size.
+Rows then came from the bucket, almost nothing was answered, and with a mean work near zero every further offer passed. Displacing rows from the disk costs far more than any follower gains. The change was taken back.
+
+That load had also collapsed, behind emulators that lost half of their cores. Hundreds of jobs timed out and began again, so the bucket served 2.7 bytes of segments for each that it stored.
+Four of the 24 generators gave up after five minutes, two of them on a namespace that was "still opening". That was not traced. So the caches began this run in a worse state than the first.
+
+## After: `81e69cf7`
+This build has [the marks](marks.md), most of [the shorter path](short-path.md) and [the cheaper reads](rows-where-they-land.md), and not that patch.
+The first cluster had 1.6 times the data on its disks, where the manual asks for 2.25. This one had 32 machines of 6 cores, with 2 GiB of memory cache each and 2.7 times the data.
+It reused the bucket of the run above. Only 15 generators still had their records, so **five eighths of the namespaces were asked, at 16,800 queries a second.** The ingesting one had its full load.
+
+| | `casewise` |
+|---|---|
+| **It took** | **The ingesting namespace failed again:** 96% of its queries were missed, and its writes took 5 s at the median, for 8,300 rows a second. The other 13,700 queries a second were all answered, with a p50 of 55 ms and a p99 of 300. Nodes and indexers took 55 cores, or 4.0 ms for each answer, with 41 reads |
+| **The limit** | 4 ms, and 1.6 ms of CPU with 33 reads, as above |
+| **The typical query, ms** | 30 in the cluster: 4.5 searching, 1.1 queued, 0.2 on the drive, 14 for the proof, 10 on the hop. The rest of the 55 was outside the nodes, and the generators themselves ran up to 76 ms late |
+| **The slowest 1%, ms** | 8,800: 26 searching, 510 queued, 370 on the drive, 260 on the bucket, and 7,600 before any of that |
+| **Cores, of 192** | 43 computing; 41 in the kernel and the tunnels; 8 idle on disk, with 570,000 reads a second; 31 stolen; 69 idle |
+| **Why the last were last** | **The same namespace, which had 86% of the slowest.** There were now 362 followers, since any namespace with ten requests a second gets one in case its owner fails. They took the median disk from 0.39 full to 0.85, and a replica of the busiest needs 0.3. Nodes had declined 9,500 offers. Which were whose is not recorded |
+
+The two `casewise` runs differ in machines, settings and load, so they do not show what the build gained. [Alternate runs on one machine](timings.md) do.
+
+## What stands in the way
+1. **Followers that are kept for failures take the room of those that the load needs.** The next thing to try is that the second kind displaces the first, and never an owned namespace. Demand should then follow offered work, and not a busy node.
+2. **One owner does all of a hot namespace's writes,** and every follower applies each of them. At 768 dimensions with text, 10,000 rows a second filled the backlog on these machines. Flushes of one namespace need to run side by side.
+3. **Proofs and hops are four fifths of a typical query** on this network, and on one machine two thirds. A follower's proof is two calls in a row: the busiest namespaces waited 16-49 ms for theirs, and most quiet ones 6-14.
+4. **A loaded row crosses the network about 19 times.** Imports that skip the log, and fewer merges, would cut that to four.
+5. **A slow part of the store makes jobs fail and start again,** which asks more of it. A job should keep what it has read.
