@@ -180,6 +180,8 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [The promises, after the change to sponsors and resends](promises-at-format-8.md)
 - [Independent testers after `format-6`](testers-after-format-6.md)
 - [Independent testers of `format-8`](testers-of-format-8.md)
+- [Testers of metadata, models and tokens](testers-of-metadata-and-tokens.md)
+- [Testers of the HTTP server and the upgrade](testers-of-http-and-upgrade.md)
 - [Trying to break the newest features](breaking-new-features.md)
 - [An hour's search for leaks](soak.md)
 - [The known crashes and hangs, and their leads](leads-of-hangs.md)

@@ -27,7 +27,7 @@ They found their faults where two features meet, as earlier testers did. Their b
 | An SDK call that raised was applied later, and brought a deleted row back | Its fetch can begin the change for four minutes | [Narrowed to 75 s](bugs/token_begins_late.md) |
 | A full drive stops `serve`, and a deletion cannot make room | Nothing keeps room for heads and floors | [A reserve](serve.md#a-full-drive-and-a-lost-cache) |
 | `serve` needs `fence` after a crash that loses its cache | The locks live in the cache, not in `--data` | They are in `--data` now |
-| A branch across tenants shows its source's name, and in the shared space its id | `parent` is not held against the key's rights | **Open,** and in the manual |
+| A branch across tenants shows its source's name, and in the shared space its id | `parent` is not held against the key's rights | It is shown only to keys that reach the parent |
 | A node with no peer gives a 202 with one copy of the body | Every offer failed, which counts as having no peer | [Fixed](bugs/one_copy_of_a_body.md) |
 | Rotating a key that allowed overlap, without that flag, closes its prefix to others | The flag was not carried over | [It is now](bugs/rotation_closes_shared_prefix.md) |
 | A folder that is renamed under `serve` is made again, and the next start advises `adopt` | Writes create their parents | **Open** |
