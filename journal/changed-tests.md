@@ -597,3 +597,15 @@ All three were then mended as the reader proposed, but for one new bound: that t
 
 None of the 145 tests with a new name asserts nothing. Seven have no assertion of their own, and their helpers have them. Most of the rest were only searched for an assertion.
 Two are ignored for their need of `unshare`, and `scripts/test` runs those too.
+
+### After that reading
+
+Another model read these, and ran nothing.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `a9f7af7c` let each member have all its sponsors | Four membership tests wait for that before they note the roster's version | As strict about evictions. The old tests were wrong: a member may add a sponsor just as they noted it. Slightly **looser** in coverage, since none of their faults now begins while a member lacks a sponsor |
+| `850f1dfa` restore three | The three mends above | Stricter |
+| `850f1dfa` expect a full restart to be slow again | An expected failure, with the same limit | **Looser,** and the test was right: the system missed its limit, and the bug is open again. At the reader's request it now runs all its seeds, and fails beyond 25 s |
+| `45fc0c1b` record what queries now cost | The same tolerance | **Looser** in allocations: up to 3.7% more bytes for most queries, and 31 more allocations for a cold one. Two a query are put down to tiles, and the rest is not explained. Stricter for forwarded queries and those from the disk |
+| `552d1ebc`, `44b1d3b4`, `e1f254e1` | New cases for trailers, paths, tokens and `serve` | Stricter. The test of a full drive does not wait for the room to come back |

@@ -18,4 +18,4 @@ about once a second until its takeover. Those reads were about 3,900 of the 9,70
 
 An opening now [waits for evidence](../../crates/cluster/src/process/coming_evidence.rs) that its node already has. That took the recovery from 29.2 s to 21.7 s. Only two requests of 200 failed or were slow
 in the four seconds before that. The takeovers themselves, at about 25 requests each, fill the limit from the fourth second to the eighteenth.
-Together with the commit in one round trip and the other changes of that day, it took 16.8 s, and was called fixed. A few commits later the same seed took 20.5. So the test now asks it of eight seeds.
+Together with the commit in one round trip and the other changes of that day, it took 16.8 s, and was called fixed. A few commits later the same seed took 20.5. So the test now asks it of four seeds, and fails in earnest beyond 25 s.

@@ -35,7 +35,7 @@ It asked for answers from a namespace that was half created, and from one that w
 | [No test failed](merge.md#planted-bugs) without the guard in `hear_from_peer` | `peers-roster-stops` is planted again, and fails `a_node_that_changes_the_roster_of_a_copy_and_runs_on_stops_no_other` |
 | [Only 11% of the seeds](README.md#looser) paused a node with a write, or with a clock that ran | `Plan::stops_clocks` is drawn as that page says, so over half do. Clocks therefore stand still in half as many runs as before |
 
-`service_is_whole_soon_after_every_process_is_killed_under_a_limit` passed once, and is expected to fail again, now over eight seeds. Its file's check that the limit was met now counts
+`service_is_whole_soon_after_every_process_is_killed_under_a_limit` passed once, and is expected to fail again, now over four seeds. Its file's check that the limit was met now counts
 the refusals of the whole run, and excuses no slow run, as [the second reading](README.md#not-listed-by-its-author) asked. It had counted only 5 s past the fault, before any takeover.
 
 `a_queue_is_kept_as_short_under_a_low_limit` is no longer expected to fail, and has its first bounds.

@@ -144,7 +144,7 @@ async fn a_folder_is_for_one_server_at_a_time_and_can_be_moved() {
 
 #[tokio::test]
 #[ignore = "needs `unshare`, and the right to use it"]
-async fn a_drive_that_rows_have_filled_can_be_emptied_through_the_api() {
+async fn a_drive_that_rows_have_filled_still_takes_deletions() {
     let folder = Folder::new();
     let (folder, key_file) = (folder.0.path(), folder.0.path().join("key"));
     std::fs::write(&key_file, "a-key-that-is-long-enough-to-be-accepted").unwrap();

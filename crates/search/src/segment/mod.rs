@@ -287,7 +287,7 @@ impl Segment {
     }
 
     /// Whether a merge must bring it up to `schema`: it lacks a text index that is asked for, holds
-    /// values of a dropped attribute, [lags](lagging), or has vector codes that searches cannot use.
+    /// values of a dropped attribute, lags behind the schema, or has vector codes that searches cannot use.
     pub fn needs_text_index(&self, schema: &Schema) -> bool {
         self.holds_dropped_values(schema)
             || self.completer(schema).is_some()

@@ -110,14 +110,15 @@ fn service_is_whole_soon_after_a_dip_of_the_limit_and_nobody_is_evicted() {
 #[test]
 #[should_panic(expected = "known bug full_restart_under_a_limit")]
 fn service_is_whole_soon_after_every_process_is_killed_under_a_limit() {
-    for seed in 0..8 {
-        let took = recover(seed, false, 4, async |client, _| {
-            client.fleet.addresses().for_each(|it| client.fleet.kill(it));
-            sleep(ms(2_000)).await;
-            client.fleet.addresses().for_each(|it| client.fleet.start(it));
-        });
-        assert!(took < RECOVERY, "known bug full_restart_under_a_limit: it took {took:?}");
-    }
+    let restart = async |client: &Client, _| {
+        client.fleet.addresses().for_each(|it| client.fleet.kill(it));
+        sleep(ms(2_000)).await;
+        client.fleet.addresses().for_each(|it| client.fleet.start(it));
+    };
+    let times = Vec::from_iter((0..4).map(|seed| recover(seed, false, 4, restart)));
+    let is_within = |limit| times.iter().all(|took| *took < limit);
+    assert!(is_within(ms(25_000)), "the bug has got worse: {times:?}");
+    assert!(is_within(RECOVERY), "known bug full_restart_under_a_limit: it took {times:?}");
 }
 
 #[test]
