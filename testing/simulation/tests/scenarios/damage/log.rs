@@ -70,10 +70,11 @@ fn after_a_stop_any_run_of_lost_entries_is_damage_though_the_floor_has_gone_back
 #[test]
 fn a_running_cluster_notices_two_lost_entries_though_the_floor_has_gone_back() {
     plant_named_bug();
-    for lost in [1, 2] {
+    // Sponsors may still hold a mark, which shows the loss by itself.
+    for (lost, sponsors) in [(1, 3), (2, 3), (1, 0), (2, 0)] {
         let told = world::run(0, async |world| {
             let mut plan = Plan::default();
-            plan.indexers = 0;
+            (plan.indexers, plan.sponsors) = (0, sponsors);
             let client = Client::new(Fleet::launch(&world, plan));
             client.fleet.settle().await;
             let (owner, other) = create(&client).await;
