@@ -179,6 +179,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Checking the promises from outside](promise-checks.md)
 - [The promises, after the change to sponsors and resends](promises-at-format-8.md)
 - [Independent testers after `format-6`](testers-after-format-6.md)
+- [The promises, with marks and reads in outages](promises-with-marks.md)
 - [Independent testers of `format-8`](testers-of-format-8.md)
 - [Testers of metadata, models and tokens](testers-of-metadata-and-tokens.md)
 - [Testers of the HTTP server and the upgrade](testers-of-http-and-upgrade.md)

@@ -609,3 +609,5 @@ Another model read these, and ran nothing.
 | `850f1dfa` expect a full restart to be slow again | An expected failure, with the same limit | **Looser,** and the test was right: the system missed its limit, and the bug is open again. At the reader's request it now runs all its seeds, and fails beyond 25 s |
 | `45fc0c1b` record what queries now cost | The same tolerance | **Looser** in allocations: up to 3.7% more bytes for most queries, and 31 more allocations for a cold one. Two a query are put down to tiles, and the rest is not explained. Stricter for forwarded queries and those from the disk |
 | `552d1ebc`, `44b1d3b4`, `e1f254e1` | New cases for trailers, paths, tokens and `serve` | Stricter. The test of a full drive does not wait for the room to come back |
+
+Nobody else has read one more. `a_running_cluster_notices_two_lost_entries_though_the_floor_has_gone_back` now also runs without sponsors, since their marks hid its planted bug. Its first cases are unchanged.

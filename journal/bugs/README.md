@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 702: 1 open, 1 partly fixed, 31 limit, 655 fixed, 11 withdrawn, 3 refuted.
+There are 703: 1 open, 1 partly fixed, 32 limit, 655 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -20,6 +20,7 @@ There are 702: 1 open, 1 partly fixed, 31 limit, 655 fixed, 11 withdrawn, 3 refu
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | limit | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | limit | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
 | [vector_forgets_its_model](vector_forgets_its_model.md) | limit | wrong answer | A vector can be filled by two models |
+| [follower_keeps_lost_entry](follower_keeps_lost_entry.md) | limit | lost service | A follower that takes over serves an entry that the bucket has lost, and does not put it back |
 | [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | limit | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | limit | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | limit | lost service | An old SDK cannot delete one name twice in five minutes without a key |
