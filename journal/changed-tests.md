@@ -610,4 +610,6 @@ Another model read these, and ran nothing.
 | `45fc0c1b` record what queries now cost | The same tolerance | **Looser** in allocations: up to 3.7% more bytes for most queries, and 31 more allocations for a cold one. Two a query are put down to tiles, and the rest is not explained. Stricter for forwarded queries and those from the disk |
 | `552d1ebc`, `44b1d3b4`, `e1f254e1` | New cases for trailers, paths, tokens and `serve` | Stricter. The test of a full drive does not wait for the room to come back |
 
+The planted bugs were hunted again, and the seeds caught all 95. `join-roll-call-under-way` now takes 1,231 seeds, where it took 33.
+
 Nobody else has read one more. `a_running_cluster_notices_two_lost_entries_though_the_floor_has_gone_back` now also runs without sponsors, since their marks hid its planted bug. Its first cases are unchanged.
