@@ -136,7 +136,7 @@ One run each of `33ba3ca1`. Only `writes` was shortened to 15 s.
 
 ## Against `78f40ed8`
 
-`321fa8af` is the last build timed. It and `78f40ed8` were plain release builds, and ran alternately, three times each, on 32 cores with AVX2 that ran nothing else.
+`321fa8af` and `78f40ed8` were plain release builds, and ran alternately, three times each, on 32 cores with AVX2 that ran nothing else.
 The newer build's generator drove both, and the bucket was in memory:
 
     export TMPDIR=/dev/shm
@@ -190,3 +190,75 @@ The next table has medians. A difference counts only if it is larger than the ol
 | `matters`: a query's CPU | 1.91 | 0.36 | 2.00 | None shown | 1.0: **missed** |
 | Query p99 | 11.8 | 4.6 | 13.3 | None shown | 12: **missed** |
 | With the neighbour: query p99, in the repeat | 21.8 | 13.1 | 20.7 | None shown | 30: met, but not on the busy host |
+
+## `fc2d70be` against `78f40ed8`
+
+`fc2d70be` and `78f40ed8` were plain release builds, and ran alternately, the older first, three times each, on 32 cores with AVX2 that ran nothing else.
+The newer build's generator drove both, and the bucket was in memory. That generator sets `AWS_CHECKSUM_ALGORITHM=crc64nvme` for the nodes of both builds, as its emulator stands for Amazon S3.
+
+    export TMPDIR=/dev/shm FIGURES='CPU ms a query|PUT/s|GET/s|device reads a query'
+    benchmarks/one_line.py headline NEWER/freshet headline --seconds 20 --binary BUILD/freshet
+    benchmarks/one_line.py matters NEWER/freshet matters --scale 0.25 --seconds 15 --cache-dir FOLDER --binary BUILD/freshet
+    benchmarks/one_line.py headline-768 NEWER/freshet headline-768 --seconds 15 --binary BUILD/freshet
+
+*Waited* is the seconds that the CPUs waited for the host, summed over a build's three commands in that round, which took 225-304 s. *Stolen* is for the one command.
+The host was busier in the older build's first and third `headline` runs than in any of the newer build's, which flatters the newer build's query figures there.
+
+| `headline` | p50; p99 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | A query's CPU | GETs; PUTs a second | Recall | Stolen | Waited |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `78f40ed8` | 2.94; 15.7 | 23.6 | 451; 606 | 15.2; 0.69 | 0.751 | 428; 404 | 0.998 | 0.67 | 37.2 |
+| | 2.75; 7.23 | 8.96 | 446; 598 | 14.2; 0.66 | 0.703 | 403; 392 | 0.999 | 0.14 | 6.7 |
+| | 3.94; 20.2 | 28.7 | 451; 606 | 18.9; 1.26 | 0.931 | 427; 395 | 0.999 | 0.60 | 17.8 |
+| `fc2d70be` | 2.56; 8.13 | 10.8 | 221; 260 | 13.8; 1.04 | 0.686 | 601; 371 | 0.999 | 0.27 | 17.6 |
+| | 2.21; 5.89 | 7.30 | 221; 260 | 12.0; 0.55 | 0.595 | 610; 378 | 0.998 | 0.02 | 3.8 |
+| | 2.18; 5.76 | 7.10 | 219; 258 | 11.9; 0.59 | 0.587 | 595; 371 | 0.999 | 0.01 | 7.9 |
+
+| `headline-768` | p50; p99 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | A query's CPU | GETs; PUTs a second | Recall | Stolen | Waited |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `78f40ed8` | 1.68; 5.18 | 6.02 | 438; 573 | 4.20; 0.56 | 0.817 | 341; 172 | 0.999 | 0.00 | 37.2 |
+| | 1.82; 5.70 | 6.53 | 438; 590 | 4.50; 0.48 | 0.877 | 354; 174 | 0.998 | 0.01 | 6.7 |
+| | 1.63; 4.80 | 5.70 | 434; 565 | 4.26; 0.54 | 0.829 | 339; 179 | 0.998 | 0.00 | 17.8 |
+| `fc2d70be` | 1.42; 5.18 | 6.46 | 215; 254 | 4.27; 0.37 | 0.838 | 414; 160 | 0.999 | 0.00 | 17.6 |
+| | 1.52; 4.10 | 5.06 | 215; 252 | 4.28; 0.34 | 0.834 | 413; 165 | 0.999 | 0.01 | 3.8 |
+| | 1.52; 4.29 | 5.18 | 215; 252 | 4.17; 0.34 | 0.817 | 409; 161 | 0.999 | 0.01 | 7.9 |
+
+| `matters --scale 0.25` | p50; p99 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | A query's CPU; reads | GETs; PUTs a second | Recall | Stolen | Waited |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `78f40ed8` | 3.01; 15.6 | 12.5 | 430; 565 | 1.08; 0.10 | 2.14; 61.5 | 89.0; 70.3 | 0.998 | 0.00 | 37.2 |
+| | 3.39; 14.7 | 10.8 | 434; 1,343 | 1.21; 0.10 | 2.37; 65.6 | 91.5; 67.8 | 0.998 | 0.00 | 6.7 |
+| | 2.69; 13.1 | 8.13 | 426; 549 | 1.01; 0.10 | 1.98; 60.3 | 87.8; 69.9 | 0.995 | 0.00 | 17.8 |
+| `fc2d70be` | 3.07; 15.1 | 17.9 | 209; 248 | 1.07; 0.08 | 2.10; 69.5 | 116; 63.8 | 0.998 | 0.00 | 17.6 |
+| | 2.24; 6.72 | 6.02 | 211; 248 | 0.80; 0.09 | 1.57; 37.9 | 114; 64.2 | 1.000 | 0.00 | 3.8 |
+| | 2.27; 9.22 | 6.78 | 211; 246 | 0.78; 0.08 | 1.56; 48.1 | 113; 63.5 | 0.998 | 0.00 | 7.9 |
+
+Before that steady load, `matters` restarts the nodes and warms their caches with queries. The only refusals of any run came then:
+
+| `matters`, warming | p50 | p99 | Refused |
+|---|--:|--:|--:|
+| `78f40ed8` | 819, 10.8, 20.5 | 3,015, 3,146, missed | 0, 0, 55 of 3,791 |
+| `fc2d70be` | 8.58, 5.12, 918 | 2,392, 2,490, 2,785 | 0, 0, 0 |
+
+The next table has medians. A difference counts only if it is larger than the older build's range, from its lowest run to its highest.
+
+| | `78f40ed8` | Its range | `fc2d70be` | Difference | Target |
+|---|--:|--:|--:|---|---|
+| `headline`: cores, with indexers | 15.9 | 5.3 | 12.6 | None shown | 10: **missed** |
+| A query's CPU | 0.751 | 0.228 | 0.595 | None shown | |
+| Query p50 | 2.94 | 1.19 | 2.21 | None shown | |
+| Query p99 | 15.7 | 13.0 | 5.89 | None shown | 6: met narrowly, in two runs of three |
+| Write p50 | 451 | 5 | 221 | **51% less** | 230: met |
+| Write p99 | 606 | 8 | 260 | **57% less** | 300: met |
+| GETs a second | 427 | 25 | 601 | **41% more** | |
+| PUTs a second | 395 | 12 | 371 | **6% fewer** | |
+| `headline-768`: a query's CPU | 0.829 | 0.060 | 0.834 | None shown | |
+| Query p99 | 5.18 | 0.90 | 4.29 | None shown | |
+| Write p50 | 438 | 4 | 215 | **51% less** | 230: met |
+| Write p99 | 573 | 25 | 252 | **56% less** | 300: met |
+| GETs a second | 341 | 15 | 413 | **21% more** | |
+| PUTs a second | 174 | 7 | 161 | **7% fewer** | |
+| `matters`: a query's CPU | 2.14 | 0.39 | 1.57 | **27% less** | 1.0: **missed** |
+| Query p99 | 14.7 | 2.5 | 9.22 | **37% less** | 12: met in two runs of three |
+| GETs a second | 89.0 | 3.7 | 114 | **28% more** | |
+| PUTs a second | 69.9 | 2.5 | 63.8 | **9% fewer** | |
+
+The cause of the added GETs was not looked for.
