@@ -225,10 +225,10 @@ pub(crate) fn start_fills(
     let is_chosen = |id, it: &CachedSegment| {
         only.map_or(it.is_wanted(), |only| only == id && it.placed.is_wanted(true))
     };
+    let new_rank = only.and_then(|id| holdings.segments.get(&id)).map(rank_of_new);
     for part in Part::ALL {
         let wanted = Wanted::of(&holdings, part, occasion);
-        // Indexing waits for a new segment, whose fill would otherwise be overtaken for ever.
-        let rank = if only.is_some() { 0 } else { rank(&holdings, part) };
+        let rank = new_rank.unwrap_or_else(|| rank(&holdings, part));
         let is_soon = wanted.lacking_bytes(&holdings, part) <= MAX_SOON_BYTES;
         for (id, segment) in holdings.segments.iter_mut().filter(|(id, it)| is_chosen(**id, it)) {
             let (is_young, is_described) = (now < segment.young_until, !segment.keys.is_empty());
@@ -249,6 +249,13 @@ pub(crate) fn start_fills(
         }
     }
     fillings
+}
+
+/// Indexing waits for a new segment, whose fill would otherwise be overtaken for ever. Writes wait too if it is a
+/// flush's, so those of about that size go before the outputs of merges.
+fn rank_of_new(segment: &CachedSegment) -> u64 {
+    const RANK_BYTES: u64 = 64 << 20;
+    Part::ALL.iter().map(|it| segment.part(*it).bytes()).sum::<u64>() / RANK_BYTES
 }
 
 /// Orders fills by the misses that they end for each byte: indexes, and then the busiest rows.

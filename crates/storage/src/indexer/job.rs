@@ -16,7 +16,7 @@ use crate::head::claims::Claims;
 use crate::head::old_entries::OldEntries;
 use crate::position::Position;
 
-/// A job is given up after this, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its memory.
+/// A job is given up once it has made no step for this long, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its memory.
 /// Dead and paused indexers are evicted much sooner: this is for one that answers pings but hangs.
 const MIN_TIME_LIMIT: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_SECOND: u64 = 6 << 20;
@@ -117,6 +117,14 @@ pub enum Inputs {
 #[derive(Serialize, Deserialize)]
 pub struct JobReply(pub Result<Done, JobFailure>);
 
+/// Asks an indexer about the job that builds this output. One of the last release answers with a failed [`JobReply`].
+#[derive(Serialize, Deserialize)]
+pub struct JobInquiry(pub ObjectId);
+
+/// The time since that job's last step, if the indexer has it.
+#[derive(Serialize, Deserialize)]
+pub struct IdleTime(pub Option<Duration>);
+
 /// Why a job failed.
 #[derive(Debug, thiserror::Error)]
 pub enum JobError {
@@ -188,6 +196,18 @@ impl Rpc for Job {
 
 impl Stored for JobReply {
     const MAGIC: [u8; 4] = *b"FRJR";
+}
+
+impl Stored for JobInquiry {
+    const MAGIC: [u8; 4] = *b"FRJQ";
+}
+
+impl Rpc for JobInquiry {
+    const SERVICE: Service = Service::Job;
+}
+
+impl Stored for IdleTime {
+    const MAGIC: [u8; 4] = *b"FRJI";
 }
 
 impl Job {
@@ -268,7 +288,7 @@ impl Work {
         }
     }
 
-    /// How long the owner waits for the job.
+    /// How long the owner waits for the job's next step.
     pub fn time_limit(&self) -> Duration {
         let wait = match self.inputs {
             Inputs::Log { .. } => Duration::ZERO,

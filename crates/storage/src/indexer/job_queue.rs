@@ -61,6 +61,12 @@ impl JobQueue {
         wanted.saturating_sub(self.memory.available_permits() as u64)
     }
 
+    /// Some `units` for a job of another class, if nobody waits for them and as many would be left.
+    pub fn lend(&self, units: u32) -> Option<OwnedSemaphorePermit> {
+        let has_plenty = self.shortfall(2 * units) == 0;
+        has_plenty.then(|| self.memory.clone().try_acquire_many_owned(units).ok()).flatten()
+    }
+
     /// Waits for `units`, which are no more than it has in all.
     pub async fn reserve(
         &self,

@@ -3,6 +3,7 @@
 //! Folds, small merges and large merges each have their own memory and threads, so one namespace's
 //! large merge never holds up another's fresh log. But a fold cannot be split: one that is far too large
 //! for its class goes ahead of the large merges in theirs, and a job that is too large for that runs alone.
+//! While large merges leave their memory unused, the other jobs borrow it rather than wait.
 //!
 //! A job keeps others waiting for as long as it holds its memory. So that time has as few round trips
 //! to the bucket as can be: one to read its rows, and one to upload its segment.
@@ -11,12 +12,14 @@
 mod damage_tests;
 pub mod job;
 pub(crate) mod job_queue;
+mod progress;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Doubt};
+use freshet_format::envelope::Stored;
 use freshet_format::{Block, BlockKey, BlockRef, ObjectId, ReadError, Reader, envelope};
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name};
@@ -25,14 +28,17 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+pub use self::progress::call_again;
+use self::progress::{Jobs, Progress};
 use crate::errors::{damaged, missing, unavailable, unreachable, unreadable};
 use crate::indexer::job::{
-    Done, FOLD_MEMORY_PER_INPUT_BYTE, Inputs, Job, JobError, JobFailure, JobReply, Work,
+    Done, FOLD_MEMORY_PER_INPUT_BYTE, IdleTime, Inputs, Job, JobError, JobFailure, JobInquiry,
+    JobReply, Work,
 };
 use crate::indexer::job_queue::JobQueue;
-use crate::log::read_entries;
+use crate::log::{CONCURRENT_ENTRY_READS, Lineage, Room, Slots};
 use crate::paths::{self, Part};
-use crate::position::Epoch;
+use crate::position::{Epoch, Position};
 use crate::retention::marker::{last_time_to_put, put_marker, put_while_watched};
 
 /// Memory is shared out in units of this, and every job takes at least one.
@@ -85,6 +91,7 @@ pub struct Indexer {
     classes: Arc<[Class; 3]>,
     /// What is left of [`READ_AHEAD_BYTES`].
     read_ahead: Arc<Semaphore>,
+    jobs: Arc<Jobs>,
 }
 
 struct Class {
@@ -108,6 +115,7 @@ struct Turn {
     memory: Memory,
     /// Those of a merge's inputs.
     directories: Vec<(BlockKey, Block)>,
+    progress: Arc<Progress>,
 }
 
 fn units(work: &Work) -> u64 {
@@ -134,11 +142,17 @@ impl Indexer {
             class(Lane::Background, LARGE_MERGE_EIGHTHS),
         ];
         let read_ahead = Arc::new(Semaphore::new(READ_AHEAD_BYTES));
-        Self { host, bucket, memory_bytes, classes: Arc::new(classes), read_ahead }
+        let (classes, jobs) = (Arc::new(classes), Arc::default());
+        Self { host, bucket, memory_bytes, classes, read_ahead, jobs }
     }
 
     /// Answers a `Service::Job` call.
     pub async fn handle(&self, body: Bytes) -> Bytes {
+        if body.starts_with(&JobInquiry::MAGIC)
+            && let Ok(JobInquiry(output)) = envelope::decode(&body)
+        {
+            return envelope::encode(&IdleTime(self.jobs.idle_time(output)));
+        }
         let result = match envelope::decode(&body) {
             Ok(job) => self.run_if_possible(job).await,
             Err(error) => Err(unavailable(error).into()),
@@ -166,7 +180,7 @@ impl Indexer {
             return Err(JobError::Busy(1000 * shortfall / u64::from(class.units)));
         }
         // A marker that was saved before a long wait would have to be renewed before the upload.
-        let turn = self.await_turn(&job.source, &job.work).await?;
+        let turn = self.await_turn(&job).await?;
         let patience = job.time_before_giving_way();
         let wanted = async {
             self.host.sleep(patience).await;
@@ -186,20 +200,25 @@ impl Indexer {
         let Self { host, bucket, .. } = self;
         let (markers, encrypting) =
             (Mutex::new(Vec::new()), bucket.encrypting(&work.schema.encryption)?);
-        let mark = || async {
+        let progress = turn.progress.clone();
+        let try_to_mark = || async {
             let sent = host.now();
             let marker = put_marker(host, bucket, &target, Epoch::of(output)).await?;
             markers.lock().push(marker);
             Ok(last_time_to_put(sent, watch_period))
         };
+        // It is no step, or a job whose upload hangs would seem to go on for as long as it renews its marker.
+        let mark = || call_again(host, || progress.has_met_bucket(), try_to_mark);
         let ((built, _memory), allowed_until) =
             futures::try_join!(self.build(&source, output, work, turn), mark())?;
         let (doubt, segment) = (Doubt::default(), built.as_ref().map(|built| built.info.clone()));
         if let Some(Built { bytes, .. }) = built {
             let (bucket, key) =
                 (encrypting.reporting_to(&doubt), Part::Segment(output).key(&target));
-            let put = async { bucket.put(&key, bytes.into()).await.map_err(unreachable) };
-            put_while_watched(host, allowed_until, mark, put).await?;
+            let body = Bytes::from(bytes);
+            let put = || async { bucket.put(&key, body.clone()).await.map_err(unreachable) };
+            progress.note_step();
+            put_while_watched(host, allowed_until, mark, progress.call(put)).await?;
         }
         let markers = if doubt.take() { Vec::new() } else { markers.into_inner() };
         Ok(Done { segment, markers })
@@ -236,6 +255,12 @@ impl Indexer {
     async fn reserve(&self, source: &Name, work: &Work) -> Memory {
         let (class, [folds, small, large]) = (self.class_of(work), &*self.classes);
         let (units_here, whose) = (class.units_for(work), (work.tenant, source));
+        if !std::ptr::eq(class, large)
+            && class.memory.shortfall(units_here) > 0
+            && let Some(borrowed) = large.memory.lend(large.units_for(work))
+        {
+            return vec![borrowed];
+        }
         let mut memory =
             vec![class.memory.reserve(&self.host, units_here, whose, self.is_urgent(work)).await];
         if std::ptr::eq(class, large) && units(work) > u64::from(large.units) * 5 / 4 {
@@ -247,7 +272,8 @@ impl Indexer {
     }
 
     /// Waits for the memory that `work` needs, and reads its inputs' directories meanwhile.
-    async fn await_turn(&self, source: &Name, work: &Work) -> Result<Turn, Error> {
+    async fn await_turn(&self, Job { source, work, output, .. }: &Job) -> Result<Turn, Error> {
+        let progress = self.jobs.add(&self.host, *output);
         let lane = if self.is_large_fold(work) { Lane::Write } else { self.class_of(work).lane };
         let reserve = async { Ok::<_, Error>(self.reserve(source, work).await) };
         let infos = match &work.inputs {
@@ -257,12 +283,13 @@ impl Indexer {
         let wanted = Vec::from_iter(infos.iter().map(|info| (info.contents, info.directory)));
         let sizes = wanted.iter().map(|(_, directory)| directory.payload_bytes);
         let room = self.read_ahead.try_acquire_many(sizes.fold(0, u32::saturating_add));
-        let read = self.read_blocks(source, &infos, wanted, lane);
+        let read = self.read_blocks(source, &infos, wanted, (lane, &progress));
         let (memory, directories) = match room {
             Ok(_room) => futures::try_join!(reserve, read)?,
             Err(_) => (reserve.await?, read.await?),
         };
-        Ok(Turn { lane, memory, directories })
+        progress.note_step();
+        Ok(Turn { lane, memory, directories, progress })
     }
 
     /// The segment, and the share of memory that it still takes up.
@@ -293,12 +320,9 @@ impl Indexer {
         // The memory goes with the computation, which outlasts a caller that hangs up.
         let (built, memory) = match inputs {
             Inputs::Log { positions, .. } => {
-                let lineage = Some((&claims, &old_entries));
-                let entries =
-                    read_entries(&self.host, &self.bucket, source, positions, lineage).await?;
-                let changes: Vec<Changes> =
-                    entries.into_iter().map(|entry| entry.changes).collect();
-                let Turn { lane, memory, .. } = turn;
+                let Turn { lane, memory, progress, .. } = turn;
+                let lineage = (&claims, &old_entries);
+                let changes = self.read_changes(source, positions, lineage, &progress).await?;
                 let fold = move || {
                     (
                         freshet_search::fold_within(
@@ -346,12 +370,12 @@ impl Indexer {
         merge: impl Fn(&Reader, bool) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<(Result<T, ReadError>, Memory), Error> {
         let reader = Reader::new(Arc::new(foldhash::HashMap::<BlockKey, Block>::default()));
-        let Turn { lane, memory, directories } = turn;
+        let Turn { lane, memory, directories, progress } = turn;
         let (mut held, mut wanted) = ((merge, reader, memory), Vec::new());
         held.1.pin(directories);
         let mut has_met_damage = false;
         for _ in 0..MAX_READ_ROUNDS {
-            match self.read_blocks(name, inputs, wanted, lane).await {
+            match self.read_blocks(name, inputs, wanted, (lane, &progress)).await {
                 Err(Error::Damaged(_)) if !has_met_damage => has_met_damage = true,
                 blocks => held.1.pin(blocks?),
             }
@@ -368,13 +392,28 @@ impl Indexer {
         Ok((Err(ReadError::Missing), held.2))
     }
 
+    /// Reads the committed entries at `positions`.
+    async fn read_changes(
+        &self,
+        name: &Name,
+        positions: Vec<Position>,
+        lineage: Lineage<'_>,
+        progress: &Progress,
+    ) -> Result<Vec<Changes>, Error> {
+        let (bucket, room) = (&self.bucket.replaying(), &Room::default());
+        let slots = Slots { host: &self.host, bucket, name, room, lineage: Some(lineage) };
+        let read = |position| progress.call(move || slots.read_committed(position));
+        let entries = stream::iter(positions).map(read).buffered(CONCURRENT_ENTRY_READS);
+        entries.map_ok(|entry| entry.changes).try_collect().await
+    }
+
     /// Reads the `wanted` blocks of `inputs`, of which neighbours are listed in order.
     async fn read_blocks(
         &self,
         name: &Name,
         inputs: &[SegmentInfo],
         wanted: Vec<(ObjectId, BlockRef)>,
-        lane: Lane,
+        (lane, progress): (Lane, &Progress),
     ) -> Result<Vec<(BlockKey, Block)>, Error> {
         let mut ranges = Vec::from_iter(wanted.into_iter().map(|(id, block)| (id, block.range())));
         ranges.dedup_by(|(next_id, next), (id, range)| {
@@ -388,8 +427,9 @@ impl Indexer {
             let info = inputs.iter().find(|info| info.contents == contents);
             let key = paths::segment(name, info.expect("a merge reads only its inputs"));
             let start = BlockKey { object: contents, offset: range.start };
-            let bytes = self.bucket.get_range(&key, range).await.map_err(unreachable)?;
-            let bytes = bytes.ok_or_else(|| missing(&key))?;
+            let get =
+                || async { self.bucket.get_range(&key, range.clone()).await.map_err(unreachable) };
+            let bytes = progress.call(get).await?.ok_or_else(|| missing(&key))?;
             let split = compute_on(&self.host, lane, bytes, move |it| Block::split(start, it));
             split.await.map_err(|error| damaged(&key, error))
         };
@@ -452,6 +492,23 @@ mod tests {
         assert_eq!(units_taken(150).await, [128]);
         assert_eq!(units_taken(400).await, [401]);
         assert_eq!(units_taken(700).await, [512, 128, 128]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn folds_borrow_the_memory_of_large_merges_but_leave_some_and_give_way_to_those() {
+        let (store, bucket) = Scripted::new();
+        let indexer = Indexer::new(store.host.clone(), bucket, 1 << 30);
+        let Job { source, work, .. } = job(false, 1);
+        let [fold, large] = [99, 450].map(|it| Work { memory_bytes: it << 20, ..work.clone() });
+        let start_fold = || futures::FutureExt::now_or_never(indexer.reserve(&source, &fold));
+        let mut running = Vec::from_iter(std::iter::from_fn(start_fold));
+        assert_eq!(running.len(), 1 + 4);
+        let mut waiting = Box::pin(indexer.reserve(&source, &large));
+        assert!(futures::poll!(&mut waiting).is_pending());
+        running.truncate(2);
+        assert!(start_fold().is_none());
+        running.clear();
+        assert!(futures::poll!(&mut waiting).is_ready());
     }
 
     #[tokio::test(start_paused = true)]

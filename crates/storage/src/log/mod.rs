@@ -21,9 +21,9 @@ pub use listed::ListedSlot;
 pub use onward::{MAX_PEEKED_ENTRIES, Onward, Peeked, peek_onward, read_onward};
 pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, ends_too_soon};
 pub use room::{Room, short_of_memory};
+pub(crate) use slot::{CONCURRENT_ENTRY_READS, Reading, Slots};
 pub use slot::{
     Lineage, Measured, has_any_key, has_lost_key, holds_entry, is_filled, lost_entry, read_entries,
     read_entry_within, read_record, read_record_within, restore_key, seal,
 };
-pub(crate) use slot::{Reading, Slots};
 pub use walk::{Ends, Holding, Visitor, walk};

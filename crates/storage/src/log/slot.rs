@@ -34,7 +34,7 @@ const INLINE_DECODE_BYTES: usize = 32 << 10;
 const MOST_DECODED_PER_BYTE: u64 = 32;
 
 /// Entries read at once: ten seconds of a busy namespace's log in one round trip.
-const CONCURRENT_READS: usize = 256;
+pub(crate) const CONCURRENT_ENTRY_READS: usize = 256;
 
 /// What one key holds.
 type Held = Result<Option<Record>, Error>;
@@ -328,7 +328,7 @@ pub async fn read_entries(
     let (bucket, room) = (&bucket.replaying(), &Room::default());
     let slots = Slots { host, bucket, name, room, lineage };
     let read = |position| slots.read_committed(position);
-    stream::iter(positions).map(read).buffered(CONCURRENT_READS).try_collect().await
+    stream::iter(positions).map(read).buffered(CONCURRENT_ENTRY_READS).try_collect().await
 }
 
 /// Whether either key of the slot holds anything.

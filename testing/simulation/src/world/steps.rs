@@ -256,6 +256,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// The same, but only those of the one entry at `key`.
+    pub fn hold_log_read(self: &Arc<Self>, sender: usize, key: String) -> impl Sized + use<> {
+        let (steps, key) = (vec![Step::LogRead], Some(key));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
+    }
+
     /// Holds back every PUT or copy of a segment or receipts by the process at `sender`, likewise.
     pub fn hold_uploads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Upload];

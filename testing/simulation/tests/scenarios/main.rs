@@ -29,6 +29,7 @@ mod failing_versions;
 mod fencing;
 mod followers;
 mod health;
+mod ingestion;
 mod keys;
 mod late_folds;
 mod late_owners;

@@ -7,6 +7,7 @@
 //! It then [`dispatch`]es each job, and [`publish`]es what comes back.
 
 mod dispatch;
+mod fold;
 mod losses;
 mod merge;
 mod policy;

@@ -18,6 +18,7 @@ use freshet_search::Snapshot;
 use freshet_storage::errors::unreachable;
 use freshet_storage::head::Head;
 use freshet_storage::head::checkpoint::{CheckpointInfo, encode_checkpoint};
+use freshet_storage::indexer::call_again;
 use freshet_storage::indexer::job::{JobError, Work, time_limit};
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
@@ -26,7 +27,8 @@ use freshet_storage::retention::purging::{PurgeRequest, Purging};
 use futures::future::{MaybeDone, OptionFuture, maybe_done};
 use tokio::sync::watch;
 
-use super::dispatch::{Product, RunOn, build};
+use super::dispatch::Product;
+use super::fold::Pace;
 use super::merge::{Merge, merge_limit_bytes};
 use super::policy::{self, Shape};
 use super::publish::{Finished, Replaces, publish};
@@ -64,6 +66,7 @@ impl PublisherHandle {
                 random,
             ),
             folds: Vec::new(),
+            pace: Arc::new(Pace::new(random)),
             merges: Vec::new(),
             replacements: head.replacements(),
             updates: tenure.replica.watch(),
@@ -102,8 +105,9 @@ struct Publisher {
     tenure: Arc<Tenure>,
     collector: Arc<Collector>,
     schedule: Schedule,
-    /// In log order.
+    /// In log order. One that fails leaves a gap, and those after it go on.
     folds: Vec<Running>,
+    pace: Arc<Pace>,
     /// And the other jobs that need not be published in order: a checkpoint, and the end of a purge.
     merges: Vec<Running>,
     /// The head's [count](Head::replacements) when those were started.
@@ -174,6 +178,8 @@ impl Publisher {
         self.schedule.note_search_time(self.tenure.replica.usage().search_time(), now);
         let backlog_limit_bytes = self.tenure.backlog.lock().limit_bytes();
         let indexed_to = state.position_after(0);
+        let (running_folds, gap_end) = self.folds_before_gap(&state);
+        self.schedule.fill_gap_until(gap_end);
         let running = || self.merges.iter().map(|job| &job.replaces);
         let merges = running().filter_map(|replaces| match replaces {
             Replaces::Segments { indexed_to, .. } => Some(*indexed_to),
@@ -190,7 +196,7 @@ impl Publisher {
                 tail: &state.tail,
                 segments: &self.shapes(&state, &checkpointed),
                 receipts: &receipts,
-                running_folds: &self.folds.iter().map(Running::entries).collect::<Vec<_>>(),
+                running_folds: &running_folds,
                 running_merges: merges.count(),
                 is_checkpointing: running().any(|it| matches!(it, Replaces::Checkpoint { .. })),
                 is_finishing_purge: running().any(|it| matches!(it, Replaces::PurgeRequest)),
@@ -200,16 +206,18 @@ impl Publisher {
                 is_retiring,
             });
         jobs.into_iter().for_each(|job| self.start(job, &state, &purging, merge_limit_bytes));
+        self.folds.sort_by_key(Running::first);
+        let (gapless, next_gap_end) = self.folds_before_gap(&state);
         // While there is a tail, its fold will bring the head up to date.
         let dates = purging.dates_of(&state.documents.with_hidden_rows(), wall_time);
         let is_head_behind =
             state.tail.is_empty() && (position != state.end || dates != purging.hidden_since);
         drop(state);
-        let (finished, any_failed) = self.take_finished(now, indexed_to);
+        let (finished, any_failed) = self.take_finished(now, indexed_to, gapless.len());
         self.tenure.digest_first(&mut expired_receipts, undigested);
         let has_news = !finished.is_empty() || !expired_receipts.is_empty();
         if !has_news && indexed_request.is_none() && !is_head_behind {
-            return Ok(if any_failed {
+            return Ok(if any_failed || next_gap_end != gap_end {
                 Next::Step
             } else {
                 Next::Wait(alarm.into_iter().chain(expiry).min())
@@ -219,6 +227,20 @@ impl Publisher {
         publish(&self.tenure, &self.collector, finished, &expired_receipts, indexed_request)
             .await?;
         Ok(Next::Step)
+    }
+
+    /// How many entries each fold has up to the first gap, and where in the tail that ends.
+    fn folds_before_gap(&self, state: &State) -> (Vec<usize>, Option<usize>) {
+        let (mut counts, mut folded) = (Vec::new(), 0);
+        for fold in &self.folds {
+            if fold.first() != Some(state.position_after(folded)) {
+                let gap_end = state.tail.partition_point(|it| Some(it.position) < fold.first());
+                return (counts, Some(gap_end));
+            }
+            counts.push(fold.entries());
+            folded += fold.entries();
+        }
+        (counts, None)
     }
 
     fn decide_on_late_folds(&mut self, now: Instant) {
@@ -332,8 +354,10 @@ impl Publisher {
                 };
                 let (replaces, time_limit) =
                     (Replaces::Entries { first, count }, work.time_limit());
-                let run_on = RunOn::Any { planned_bytes: merge_limit_bytes };
-                let fold = async move { Ok(vec![build(&tenure, &collector, work, run_on).await?]) };
+                let pace = self.pace.clone();
+                let fold = async move {
+                    Ok(vec![pace.fold(&tenure, &collector, work, merge_limit_bytes).await?])
+                };
                 self.folds.push(self.spawn(replaces, time_limit, fold, receipts));
             }
             (NewJob::Merge { run, keep_tombstones }, Some(snapshot)) => {
@@ -394,8 +418,13 @@ impl Publisher {
         let (host, collector) = (&self.tenure.context.host, self.collector.clone());
         let encryption = self.tenure.encryption();
         let (replaced, times_out_at) = (replaces.clone(), host.now() + time_limit);
+        let pausing = host.clone();
         let task = host.spawn(async move {
-            let store = async { Ok(store_receipts(&collector, &encryption?, receipts).await?) };
+            let store = async {
+                let encryption = encryption?;
+                let store = || store_receipts(&collector, &encryption, receipts.clone());
+                Ok(call_again(&pausing, || true, store).await?)
+            };
             let (products, receipts) = futures::try_join!(build, store)?;
             Ok(Finished { replaces: replaced, products, receipts })
         });
@@ -403,9 +432,18 @@ impl Publisher {
     }
 
     /// The results that can be published now, and whether any job has failed.
-    fn take_finished(&mut self, now: Instant, indexed_to: Position) -> (Vec<Finished>, bool) {
-        let ready_folds = self.folds.iter().take_while(|job| job.is_done()).count();
+    /// So many folds are `gapless`.
+    fn take_finished(
+        &mut self,
+        now: Instant,
+        indexed_to: Position,
+        gapless: usize,
+    ) -> (Vec<Finished>, bool) {
+        let is_built = |job: &&Running| job.is_done() && !job.has_failed();
+        let ready_folds = self.folds[..gapless].iter().take_while(is_built).count();
+        let oldest = self.folds[..gapless].get(ready_folds).and_then(Running::first);
         let mut done: Vec<Running> = self.folds.drain(..ready_folds).collect();
+        done.extend(self.folds.extract_if(.., |job| job.has_failed()));
         done.extend(
             self.merges.extract_if(.., |job| {
                 job.is_done() && job.replaces.may_be_published_at(indexed_to)
@@ -424,26 +462,25 @@ impl Publisher {
                     if self.schedule.should_warn() {
                         tracing::warn!(namespace = %self.tenure.name, ?kind, %error, "a job failed");
                     }
+                    any_failed = true;
+                    // One death or stall ends all the jobs that the indexer had, and counts once.
+                    if job.first().is_some() && job.first() != oldest {
+                        continue;
+                    }
                     if let Some(kind) = kind.filter(|_| matches!(error, JobError::Lost)) {
-                        // One death loses all the jobs that the indexer had, and counts once.
                         lost[kind as usize] = Some(kind);
                     }
-                    any_failed = true;
                     if now >= job.times_out_at || matches!(error, JobError::GaveWay) {
                         tracing::warn!(namespace = %self.tenure.name, "a job ran out of time");
                         self.schedule.note_timeout();
-                    }
-                    if matches!(job.replaces, Replaces::Entries { .. }) {
-                        // Later folds would leave a gap in the log.
-                        self.folds.clear();
                     }
                 }
             }
         }
         lost.into_iter().flatten().for_each(|kind| self.note_lost(kind, now));
-        if any_failed {
+        if any_failed && !self.schedule.is_paused(now) {
             self.schedule.note_failure(now, |pause| self.tenure.context.host.jitter(pause));
-        } else if !finished.is_empty() {
+        } else if !any_failed && !finished.is_empty() {
             self.schedule.note_success();
         }
         (finished, any_failed)
@@ -469,6 +506,15 @@ impl Running {
 
     fn is_done(&self) -> bool {
         matches!(self.result, MaybeDone::Done(_))
+    }
+
+    fn has_failed(&self) -> bool {
+        matches!(self.result, MaybeDone::Done(Err(_)))
+    }
+
+    /// Where it begins, if it is a fold.
+    fn first(&self) -> Option<Position> {
+        if let Replaces::Entries { first, .. } = self.replaces { Some(first) } else { None }
     }
 
     /// How many of the tail's entries it folds.

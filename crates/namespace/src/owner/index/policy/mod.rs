@@ -64,9 +64,11 @@ const SHRUNKEN_FAMILY_DIVISOR: usize = 3;
 /// Rewriting less than this costs only its requests, so smaller segments all count as this size.
 const NEGLIGIBLE_BYTES: u64 = 256 << 10;
 
-/// With this many segments awaiting a merge, folding stops, and the backlog then pushes back.
-/// One that is being merged counts for half, so that folds go on beside merges that keep up.
+/// With this many segments awaiting a merge, only full folds start. One that is being merged counts for half.
 const MAX_UNMERGED_SEGMENTS: usize = 32;
+/// With this many, those stop too, and the backlog then pushes back. Every query and every write visits each
+/// segment, so there must be a limit. This one is a minute or two of 10,000 rows a second, at 4 KB a row.
+const MAX_UNMERGED_FULL_SEGMENTS: usize = 160;
 
 /// Segments are rewritten once one part in this many is hidden.
 const WASTE_PARTS: u64 = 3;
@@ -209,10 +211,18 @@ pub(super) fn may_fold(segments: &[Shape], limit_bytes: u64) -> bool {
             && segments.iter().all(|shape| !shape.merging)
 }
 
+/// Whether a full fold may start, though merges lag.
+pub(super) fn may_fold_in_full(segments: &[Shape], limit_bytes: u64) -> bool {
+    count_unmerged(segments, limit_bytes) < MAX_UNMERGED_FULL_SEGMENTS
+}
+
 fn is_crowded(segments: &[Shape], limit_bytes: u64) -> bool {
+    count_unmerged(segments, limit_bytes) >= MAX_UNMERGED_SEGMENTS
+}
+
+fn count_unmerged(segments: &[Shape], limit_bytes: u64) -> usize {
     let unmerged = segments.iter().filter(|shape| shape.merge_bytes < limit_bytes / 4);
-    let halves: usize = unmerged.map(|shape| if shape.merging { 1 } else { 2 }).sum();
-    halves >= 2 * MAX_UNMERGED_SEGMENTS
+    unmerged.map(|shape| if shape.merging { 1 } else { 2 }).sum::<usize>() / 2
 }
 
 /// Whether no merge would be worth doing, even once writes have stopped.
@@ -255,7 +265,7 @@ pub(super) fn choose_merge(
     limit_bytes: u64,
 ) -> Option<Range<usize>> {
     if writes == Writes::Surging && is_crowded(segments, limit_bytes) {
-        // Folding has stopped, so nothing more would come to be merged.
+        // Merges lag, and may be all that further folds wait for.
         writes = Writes::Steady;
     }
     let units = units(segments, limit_bytes);

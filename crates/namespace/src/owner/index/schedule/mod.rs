@@ -130,6 +130,8 @@ pub(super) struct Schedule {
     largest_limit_bytes: u64,
     /// Small tails that began after this time are folded late.
     late_after: Option<Instant>,
+    /// Where in the tail a running fold begins that follows one which has failed.
+    gap_end: Option<usize>,
 }
 
 impl Schedule {
@@ -157,6 +159,7 @@ impl Schedule {
             losses: [random, random >> 32].map(Losses::new),
             largest_limit_bytes: 0,
             late_after: None,
+            gap_end: None,
         }
     }
 
@@ -203,6 +206,16 @@ impl Schedule {
     /// Has later plans put off the folds of small tails that began after `time`, or with `None` no folds.
     pub fn fold_late_after(&mut self, time: Option<Instant>) {
         self.late_after = time;
+    }
+
+    /// Has later plans fold the tail only up to `end`, and do so at once.
+    pub fn fill_gap_until(&mut self, end: Option<usize>) {
+        self.gap_end = end;
+    }
+
+    /// Whether a failure has put off further jobs.
+    pub fn is_paused(&self, now: Instant) -> bool {
+        now < self.retry_from
     }
 
     /// Multiplies the time limit of the next job.
@@ -313,13 +326,16 @@ impl Schedule {
     fn plan_folds(&self, facts: &Facts, shapes: &[Shape], plan: &mut Plan) {
         let Facts { now, tail, backlog_limit_bytes, .. } = *facts;
         let mut start: usize = facts.running_folds.iter().sum();
+        let last = self.gap_end.unwrap_or(tail.len());
         for earlier_folds in facts.running_folds.len()..policy::max_folds(backlog_limit_bytes) {
-            let Some(first) =
-                tail.get(start).filter(|_| policy::may_fold(shapes, facts.merge_limit_bytes))
-            else {
-                return;
-            };
+            let Some(first) = tail.get(start).filter(|_| start < last) else { return };
             let bytes = tail.range(start..).map(|entry| entry.backlog_bytes).sum();
+            let is_full = bytes >= policy::full_fold_bytes(backlog_limit_bytes);
+            let may_fold = policy::may_fold(shapes, facts.merge_limit_bytes)
+                || is_full && policy::may_fold_in_full(shapes, facts.merge_limit_bytes);
+            if !may_fold {
+                return;
+            }
             let unfolded = Unfolded { bytes, oldest: first.committed_at, newest: self.last_write };
             // An earlier owner's entries may have waited already.
             let is_late = first.position.epoch == self.epoch
@@ -336,11 +352,12 @@ impl Schedule {
                 policy::fold_due(unfolded, backlog_limit_bytes)
             };
             let holds_up_purge = matches!(facts.purging.request, Some(PurgeRequest::Index(end)) if first.position < end);
-            if !facts.is_retiring && !holds_up_purge && !plan.is_due(due, now) {
+            let is_awaited = facts.is_retiring || holds_up_purge || self.gap_end.is_some();
+            if !is_awaited && !plan.is_due(due, now) {
                 return;
             }
             let mut taken_bytes = 0;
-            let taken = tail.range(start..).take_while(|entry| {
+            let taken = tail.range(start..last).take_while(|entry| {
                 let is_full = taken_bytes > policy::full_fold_bytes(backlog_limit_bytes);
                 taken_bytes += entry.backlog_bytes;
                 let fits = taken_bytes <= policy::largest_fold_bytes(facts.merge_limit_bytes);
