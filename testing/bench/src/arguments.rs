@@ -114,6 +114,9 @@ pub struct LoadArguments {
     /// `overload`, otherwise 0].
     #[arg(long)]
     pub resends: Option<u8>,
+    /// Send writes as a current SDK does: each gets a 202, and is then fetched.
+    #[arg(long)]
+    pub deferred: bool,
     /// For `recall`: leave out the cold queries, which take most of its time.
     #[arg(long)]
     pub warm_only: bool,

@@ -24,6 +24,8 @@ pub struct Plan {
     pub node_cores: usize,
     /// How often a request is sent again after a refusal, at most.
     pub resends: u8,
+    /// Whether writes ask to be deferred.
+    pub defers: bool,
     pub namespaces: usize,
     /// `--scale` leaves at least this many namespaces.
     pub min_namespaces: usize,
@@ -58,6 +60,7 @@ impl Plan {
         node_flags: "",
         node_cores: 0,
         resends: 0,
+        defers: false,
         namespaces: 1_000,
         min_namespaces: 1,
         rows: 5_000_000,
@@ -106,6 +109,7 @@ impl Plan {
             indexers: cluster.indexers.unwrap_or(plan.indexers),
             node_cores: cluster.node_cores.unwrap_or(plan.node_cores),
             resends: load.resends.unwrap_or(plan.resends),
+            defers: load.deferred || plan.defers,
             namespaces,
             rows,
             largest: data.largest.unwrap_or((rows as f64 * largest_share).round() as u64),

@@ -17,6 +17,8 @@ pub struct Reply {
     pub body: Vec<u8>,
     /// When an SDK would send the request again, if the reply asks for that.
     pub retry_after: Option<Duration>,
+    /// For a 202: the path to fetch.
+    location: Option<String>,
 }
 
 /// Why there is no reply.
@@ -39,14 +41,18 @@ impl Pool {
         Self { idle: Mutex::default(), idle_limit_per_address }
     }
 
-    /// Sends the bytes of a whole request. Dropping the future closes its connection.
+    /// Sends the bytes of a whole request, and after a 202 fetches the answer as the SDKs do. Dropping the future closes its connection.
     pub async fn send(&self, address: SocketAddr, request: &[u8]) -> Result<Reply, Failure> {
         let mut stream = match self.take(address) {
             Some(stream) => stream,
             None => connect(address).await.map_err(Failure::NotSent)?,
         };
         stream.write_all(request).await.map_err(Failure::Lost)?;
-        let (reply, reusable) = read_reply(&mut stream).await.map_err(Failure::Lost)?;
+        let (mut reply, mut reusable) = read_reply(&mut stream).await.map_err(Failure::Lost)?;
+        if let Some(path) = &reply.location {
+            stream.write_all(&fetch_of(path, request)).await.map_err(Failure::Lost)?;
+            (reply, reusable) = read_reply(&mut stream).await.map_err(Failure::Lost)?;
+        }
         let mut idle = self.idle.lock();
         let idle = idle.entry(address).or_default();
         if reusable && idle.len() < self.idle_limit_per_address {
@@ -63,6 +69,13 @@ impl Pool {
         let idle = idle.get_mut(&address)?;
         std::iter::from_fn(|| idle.pop()).find(is_open)
     }
+}
+
+/// A GET of `path`, with the API key of `request`.
+fn fetch_of(path: &str, request: &[u8]) -> Vec<u8> {
+    let mut lines = request.split_inclusive(|byte| *byte == b'\n');
+    let key = lines.find(|line| line.starts_with(b"Authorization:")).unwrap_or_default();
+    [b"GET /", path.as_bytes(), b" HTTP/1.1\r\nHost: freshet\r\n", key, b"\r\n"].concat()
 }
 
 async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
@@ -107,7 +120,9 @@ fn parse_reply(bytes: &[u8]) -> io::Result<Option<(Reply, bool)>> {
         header("retry-after-ms").filter(|_| header("x-should-retry") != Some("false"));
     let retry_after = retry_after.and_then(|ms| ms.parse().ok()).map(Duration::from_millis);
     let status = head.code.unwrap_or_default();
-    Ok(body.map(|body| (Reply { status, body, retry_after }, reusable)))
+    let location = header("location").filter(|_| status == 202);
+    let location = location.map(|it| it.trim_start_matches("../").to_owned());
+    Ok(body.map(|body| (Reply { status, body, retry_after, location }, reusable)))
 }
 
 fn join_chunks(mut rest: &[u8]) -> io::Result<Option<Vec<u8>>> {

@@ -170,10 +170,11 @@ impl Wire {
     }
 }
 
-/// `request` with the header by which the SDKs number their attempts.
-pub fn with_retry_count(request: &[u8], count: u8) -> Vec<u8> {
+/// `request` with the header by which the SDKs number their attempts, and if it `defers`, that by which they accept a 202.
+pub fn with_retry_count(request: &[u8], count: u8, defers: bool) -> Vec<u8> {
     let first_line = request.iter().position(|byte| *byte == b'\n').map_or(0, |end| end + 1);
-    let header = format!("X-Stainless-Retry-Count: {count}\r\n");
+    let preference = if defers { "Prefer: respond-async\r\n" } else { "" };
+    let header = format!("X-Stainless-Retry-Count: {count}\r\n{preference}");
     [&request[..first_line], header.as_bytes(), &request[first_line..]].concat()
 }
 

@@ -69,6 +69,7 @@ struct Shared {
     /// Each stream of writes is followed by at most this many probes a second.
     probe_rate: f64,
     resends: u8,
+    defers: bool,
     /// Requests due before this are the warm-up.
     measured_from: Micros,
     ends_at: AtomicU64,
@@ -88,6 +89,7 @@ impl Shared {
             threads,
             probe_rate: plan.probe_rate,
             resends: plan.resends,
+            defers: plan.defers,
             measured_from: clock::now() + clock::micros(plan.warm_up_seconds),
             ends_at: AtomicU64::new(Micros::MAX),
             connections: Semaphore::new(MAX_IN_FLIGHT),

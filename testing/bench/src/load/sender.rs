@@ -94,7 +94,7 @@ impl Miss {
         Self { had_no_effect: true, ..Self::new(outcome, description) }
     }
 
-    fn of_reply(Reply { status, body, retry_after }: Reply) -> Self {
+    fn of_reply(Reply { status, body, retry_after, .. }: Reply) -> Self {
         let outcome = match status {
             429 => Outcome::Refused,
             503 => Outcome::Unavailable,

@@ -319,7 +319,7 @@ impl Worker {
         purpose: Purpose,
         request: &[u8],
     ) -> (Record, Window, Result<Vec<u8>, Miss>) {
-        let Shared { target, resends, .. } = &*self.shared;
+        let Shared { target, resends, defers, .. } = &*self.shared;
         let mut record = Record {
             due: arrival.due,
             latency: 0,
@@ -333,8 +333,8 @@ impl Worker {
         let (mut due, mut node, mut retry_count) = (arrival.due, arrival.node, 0);
         loop {
             // With no count, the second deletion of an id could be refused as a duplicate.
-            let numbered =
-                (*resends > 0 || record.is_write()).then(|| with_retry_count(request, retry_count));
+            let numbered = (*resends > 0 || record.is_write())
+                .then(|| with_retry_count(request, retry_count, *defers));
             let (attempt, request) =
                 (Record { due, ..record }, numbered.as_deref().unwrap_or(request));
             let (window, mut reply) = self.sender.send(&attempt, node, request).await;
