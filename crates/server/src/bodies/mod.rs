@@ -3,6 +3,8 @@
 //! One is the node that received it. The other is the namespace's owner, which checks its backlog as it takes the
 //! body. The fetch then travels without the body, so that crosses the network no more often than if it had not been
 //! deferred. If the owner received it, the other is the node that placement would choose next.
+//!
+//! A body is lost only if both processes end. One that is evicted, in a pause or a partition, is still asked for it.
 
 mod held;
 
@@ -11,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{Cluster, Incarnation, Role, Service, Standing, Wire};
+use freshet_cluster::{CallError, Cluster, Incarnation, Role, Service, Standing, Wire};
 use freshet_governor::Tenant;
 use freshet_host::{Host, Instant};
 use freshet_model::Error;
@@ -38,6 +40,8 @@ const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 /// How long it waits for a second place. That outlasts an eviction, but not an SDK's patience.
 const WAIT_FOR_PEER: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(100);
+/// An evicted holder is most likely gone, so a fetch waits only this long for it before it looks for a receipt.
+const EVICTED_PATIENCE: Duration = Duration::from_millis(500);
 /// A number takes about this many times as much in JSON as in the backlog.
 const JSON_PER_BACKLOG_BYTE: u64 = 2;
 /// Small bodies are released together, since a message for each would cost as much as forwarding its write.
@@ -196,22 +200,38 @@ impl Bodies {
         if let Some(body) = self.held.get(tenant, holders.id) {
             return Ok(Some(body));
         }
-        let ask = |peer| {
-            let message = Message::HeldBody(tenant, holders.id).encode();
-            let call = self.cluster.call(self.cluster.way_to(peer), Service::Forward, message);
-            self.host.until(deadline, call)
-        };
-        let mut replies =
-            FuturesUnordered::from_iter(self.living_peers(holders).into_iter().map(ask));
+        let message = &Message::HeldBody(tenant, holders.id).encode();
+        let ask = |peer| self.host.until(deadline, self.ask_holder(peer, message));
+        let mut replies = FuturesUnordered::from_iter(holders.nodes().map(ask));
         let mut otherwise = Ok(None);
         while let Some(reply) = replies.next().await {
             match reply {
-                Ok(Ok(body)) if body.is_empty() => {}
-                Ok(Ok(body)) => return Ok(Some(body)),
+                Ok(Some(body)) if body.is_empty() => {}
+                Ok(Some(body)) => return Ok(Some(body)),
                 _ => otherwise = Err(unavailable("the node that holds the body did not reply")),
             }
         }
         otherwise
+    }
+
+    /// Its answer to `message`, which is empty if it has no body to give. `None` if it may have one, and is silent.
+    async fn ask_holder(&self, holder: Incarnation, message: &Bytes) -> Option<Bytes> {
+        let (cluster, view) = (&self.cluster, self.cluster.view());
+        if view.own_incarnations.contains(&holder) {
+            return Some(Bytes::new());
+        }
+        if view.standing(holder) != Standing::Evicted {
+            return cluster.call(cluster.way_to(holder), Service::Forward, message.clone()).await.ok();
+        }
+        let lost = view.lost_nodes.iter().find(|(it, _)| it.incarnation == holder);
+        let Some((line, _)) = lost.filter(|(_, since)| self.host.now() < *since + HOLD_TIME) else {
+            return Some(Bytes::new());
+        };
+        let call = cluster.call_former(line, Service::Forward, message.clone());
+        match self.host.timeout(EVICTED_PATIENCE, call).await.ok()? {
+            Err(CallError::NotDelivered(_)) => Some(Bytes::new()),
+            reply => reply.ok(),
+        }
     }
 
     /// Frees both copies of a body, of so many `bytes`, whose change has been answered.

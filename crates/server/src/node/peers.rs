@@ -24,9 +24,8 @@ impl Callee for Node {
     async fn answer(&self, to: Incarnation, service: Service, body: Bytes) -> Option<Bytes> {
         let view = self.cluster().view();
         if view.me != Some(to) {
-            // An answer to a probe shows that this process was only evicted, and did not die.
-            let is_probe = service == Service::Forward && body == Message::Probe.encode();
-            return (is_probe && view.own_incarnations.contains(&to)).then(Bytes::new);
+            let was_ours = service == Service::Forward && view.own_incarnations.contains(&to);
+            return was_ours.then(|| self.answer_as_evicted(&body)).flatten();
         }
         drop(view);
         if let Some(detour) = Detour::asked_by(&body) {
@@ -46,6 +45,17 @@ impl Callee for Node {
 }
 
 impl Node {
+    /// A process that was only evicted shows that it did not die, and still has the bodies that it held.
+    fn answer_as_evicted(&self, message: &Bytes) -> Option<Bytes> {
+        match packed::read_message(message).ok()? {
+            Message::Probe => Some(Bytes::new()),
+            Message::HeldBody(tenant, id) => {
+                Some(self.owner().bodies.held.get(tenant, id).unwrap_or_default())
+            }
+            _ => None,
+        }
+    }
+
     pub(super) async fn answer_router(&self, body: Bytes) -> Option<Bytes> {
         let now = self.owner().host.now();
         let (request, attempt) = match packed::read_message(&body) {

@@ -158,6 +158,39 @@ fn the_loss_of_any_one_node_fails_no_call() {
 }
 
 #[test]
+fn the_eviction_of_both_holders_fails_no_call() {
+    for is_paused in [false, true] {
+        tell(
+            |plan| plan.nodes = 6,
+            async |client| {
+                let (fleet, world) = (&client.fleet, &client.fleet.world);
+                send(client, 0, Request::post(PATH), &put(2, 1)).await;
+                let location = location(post(client, &put(1, 4_000), 0).await);
+                let holds = |node: &usize| {
+                    fleet.node(*node).unwrap().namespaces().memory().held_bytes(Pool::Requests) > 0
+                };
+                let (holders, others): (Vec<_>, Vec<_>) = (0..6).partition(holds);
+                assert_eq!(holders.len(), 2);
+                let pause = |node: &usize| is_paused.then(|| fleet.computer(*node).unwrap().pause());
+                let pauses = Vec::from_iter(holders.iter().map(pause));
+                holders.iter().for_each(|node| world.evict(*node));
+                let wake = async {
+                    sleep(ms(8_000)).await;
+                    drop(pauses);
+                };
+                let fetch = async {
+                    sleep(ms(1_000)).await;
+                    fetch(client, others[0], &location).await
+                };
+                assert_eq!(tokio::join!(wake, fetch).1, 200);
+                fleet.settle().await;
+                assert_eq!(ids(client).await, Some(vec![1, 2]));
+            },
+        );
+    }
+}
+
+#[test]
 fn an_answered_body_is_freed_at_once_and_its_receipt_answers_later_fetches() {
     tell(
         |_| {},
