@@ -2,7 +2,8 @@
 //!
 //! Folding a few rows, and the merge that follows, take about six PUTs. That is nothing for one namespace,
 //! and most of the bill for a thousand that each get a write now and then. Once the budget is spent,
-//! small tails wait longer, and queries go on reading them from memory. See `journal/late-folds.md`.
+//! small tails wait longer, and queries go on reading them from memory. Their segments wait for others to be merged with.
+//! See `journal/late-folds.md`.
 
 use std::time::Duration;
 

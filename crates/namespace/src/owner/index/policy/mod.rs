@@ -19,6 +19,11 @@ const FOLD_INTERVAL: Duration = Duration::from_secs(1);
 /// Scanning less than this costs a query too little to be worth a fold every second.
 const WORTHWHILE_FOLD_BYTES: u64 = 1 << 20;
 
+/// A fold and its share of the merges take seven PUTs. So while writes keep coming, a tail is left to grow to this
+/// size, or for this long. Queries scan that about as fast as the small segments that it would otherwise be.
+const ECONOMICAL_FOLD_BYTES: u64 = 4 << 20;
+const OLDEST_WORTHWHILE: Duration = Duration::from_secs(4);
+
 /// A fold of this size starts at once, so that a surge is indexed by several jobs side by side.
 /// Its segment goes up in one request, where twice as much would take four round trips.
 const URGENT_FOLD_BYTES: u64 = 16 << 20;
@@ -46,6 +51,8 @@ const OLDEST_UNFOLDED: Duration = Duration::from_secs(10);
 /// many entries, which a takeover reads in two round trips, or else until it is this old.
 const LATE_FOLD_ENTRIES: usize = 64;
 const OLDEST_LATE: Duration = Duration::from_secs(120);
+/// On such a node, so many small segments gather before they are merged.
+const LATE_MERGE_SEGMENTS: usize = 4;
 /// Hidden rows are dated when a fold is published, so waiting takes only this part of the time to purge.
 const LATE_PURGE_DIVISOR: u32 = 32;
 
@@ -123,8 +130,10 @@ pub(super) fn largest_fold_bytes(merge_limit_bytes: u64) -> u64 {
 pub(super) fn fold_due(tail: Unfolded, backlog_limit_bytes: u64) -> Instant {
     if tail.bytes >= full_fold_bytes(backlog_limit_bytes) {
         tail.oldest
-    } else if tail.bytes >= WORTHWHILE_FOLD_BYTES {
+    } else if tail.bytes >= ECONOMICAL_FOLD_BYTES {
         tail.oldest + FOLD_INTERVAL
+    } else if tail.bytes >= WORTHWHILE_FOLD_BYTES {
+        (tail.newest + FOLD_INTERVAL).min(tail.oldest + OLDEST_WORTHWHILE)
     } else {
         (tail.newest + PAUSE_BEFORE_FOLD).min(tail.oldest + OLDEST_UNFOLDED)
     }
@@ -148,6 +157,14 @@ pub(super) fn late_fold_due(
     let wait = OLDEST_LATE.min(purge_within / LATE_PURGE_DIVISOR);
     let due = fold_due(tail, backlog_limit_bytes);
     if can_wait { due.max(tail.oldest + wait) } else { due }
+}
+
+/// Whether the merge of a `run` costs more in requests than it saves the queries, and nothing else waits for it.
+pub(super) fn can_merge_late(older: &[Shape], run: &[Shape]) -> bool {
+    run.len() < LATE_MERGE_SEGMENTS
+        && run.iter().all(|shape| is_small_fold(shape.bytes))
+        && run.iter().all(|shape| !shape.overdue)
+        && !has_needless_tombstones(&[older, run].concat())
 }
 
 /// What the policy knows of a segment.

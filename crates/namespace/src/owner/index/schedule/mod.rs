@@ -203,7 +203,7 @@ impl Schedule {
         }
     }
 
-    /// Has later plans put off the folds of small tails that began after `time`, or with `None` no folds.
+    /// Has later plans put off the small folds and merges of what was written after `time`, or with `None` nothing.
     pub fn fold_late_after(&mut self, time: Option<Instant>) {
         self.late_after = time;
     }
@@ -382,13 +382,18 @@ impl Schedule {
             _ => Writes::Steady,
         };
         let mut merges = facts.running_merges;
+        let may_wait = self.late_after.is_some_and(|time| time < self.last_write)
+            && !facts.is_retiring
+            && facts.purging.request.is_none();
         // Each round marks a segment as taken, so there are no more rounds than segments.
         while merges <= MAX_MERGES {
             let Some(run) = policy::choose_merge(&shapes, writes, facts.merge_limit_bytes) else {
                 return;
             };
+            let is_late =
+                may_wait && policy::can_merge_late(&shapes[..run.start], &shapes[run.clone()]);
             shapes[run.clone()].iter_mut().for_each(|shape| shape.merging = true);
-            if merges == MAX_MERGES && !shapes[run.clone()].iter().any(|shape| shape.overdue) {
+            if is_late || merges == MAX_MERGES && !shapes[run.clone()].iter().any(|shape| shape.overdue) {
                 continue;
             }
             merges += 1;

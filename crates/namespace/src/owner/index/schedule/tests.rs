@@ -121,6 +121,38 @@ fn a_small_tail_is_folded_late_unless_it_is_long_awaited_inherited_or_soon_to_be
 }
 
 #[test]
+fn while_writes_keep_coming_a_modest_tail_grows_for_some_seconds() {
+    let is_folded = |mebibytes, second| {
+        let mut tail = tail(&[mebibytes, 0]);
+        tail[1].committed_at = at(second);
+        !schedule().plan(&facts(second, &tail)).jobs.is_empty()
+    };
+    assert_eq!([(2, 3), (2, 4), (4, 1)].map(|(size, age)| is_folded(size, age)), [false, true, true]);
+}
+
+#[test]
+fn a_few_small_segments_are_merged_late_unless_they_are_to_be_released_or_purged() {
+    let small = Shape { bytes: 100 << 10, rows: 10, ..Shape::default() };
+    let is_merged = |shapes: &[Shape], late_after: Option<u64>, is_retiring| {
+        let (mut schedule, mut written) = (schedule(), tail(&[0]));
+        written[0].committed_at = at(10);
+        schedule.plan(&facts(10, &written));
+        schedule.fold_late_after(late_after.map(at));
+        let segments = &Vec::from_iter((0..).map(ObjectId).zip(shapes.iter().copied()));
+        let purging = &Purging { hidden_since: vec![(ObjectId(1), 0)], ..Purging::default() };
+        let tail = tail(&[]);
+        let facts = Facts { segments, purging, is_retiring, ..facts(50_000, &tail) };
+        schedule.plan(&facts).jobs.iter().any(|job| matches!(job, NewJob::Merge { .. }))
+    };
+    assert!(!is_merged(&[small; 3], Some(0), false));
+    assert!(is_merged(&[small; 4], Some(0), false));
+    assert!(is_merged(&[small; 2], None, false) && is_merged(&[small; 2], Some(11), false));
+    assert!(is_merged(&[small; 2], Some(0), true));
+    assert!(is_merged(&[small, Shape { hidden: 1, ..small }], Some(0), false));
+    assert!(is_merged(&[Shape { bytes: 2 << 20, ..small }; 2], Some(0), false));
+}
+
+#[test]
 fn a_fold_ends_before_an_entry_that_may_add_a_vector() {
     let mut tail = tail(&[1; 4]);
     tail[2].may_add_vector = true;
