@@ -2,10 +2,11 @@
 //!
 //! Each entry comes as a chunk of its own. Queries see runs of small ones [as one](compaction).
 //! Of all the rows that carry one id, at most the newest is live. A commit costs time in
-//! proportion to its own rows, plus one pointer for each chunk.
+//! proportion to its own rows, on average, plus one pointer for each chunk.
 
 mod chunk;
 mod compaction;
+mod latest;
 
 use std::ops::Range;
 
@@ -14,6 +15,7 @@ use freshet_model::{Changes, Document, Field, Id, Schema, Size};
 
 pub use self::chunk::Chunk;
 use self::compaction::Extent;
+use self::latest::{Change, LatestChanges};
 use crate::index::column::TailColumns;
 use crate::predicate::Prepared;
 use crate::{Hidden, bitmap};
@@ -68,15 +70,6 @@ struct Entry {
     hides_rows: bool,
 }
 
-/// The latest change to an id.
-#[derive(Clone, Copy)]
-struct Latest {
-    /// Counts entries from the first that this tail ever held, so that folding renumbers nothing.
-    sequence: u64,
-    /// `None` for a delete.
-    row: Option<u32>,
-}
-
 #[derive(Clone, Default)]
 pub(crate) struct Tail {
     /// Oldest first.
@@ -86,9 +79,7 @@ pub(crate) struct Tail {
     first_sequence: u64,
     /// Every row has what is derived among this many of the schema's attributes.
     known_attributes: usize,
-    /// Shares its nodes with earlier snapshots. The nodes of a hash trie would be mostly empty, and
-    /// take several times what the backlog charges for a delete or a small row.
-    latest: imbl::OrdMap<Id, Latest>,
+    latest: LatestChanges,
 }
 
 impl Tail {
@@ -109,10 +100,10 @@ impl Tail {
         let sequence = self.first_sequence + self.entries.len() as u64;
         let mut hides_rows = false;
         self.known_attributes = self.known_attributes.min(chunk.known_attributes());
-        for (id, row) in chunk.ids() {
-            match self.latest.insert(id.clone(), Latest { sequence, row }) {
+        for (id, _) in chunk.ids() {
+            match self.latest.get(id) {
                 None => new_ids.push(id),
-                Some(Latest { sequence, row: Some(row) }) => {
+                Some(Change { sequence, row: Some(row) }) => {
                     let entry = &mut self.entries[(sequence - self.first_sequence) as usize];
                     entry.live_rows -= 1;
                     entry.live_bytes -= entry.chunk.documents()[row as usize].logical_bytes();
@@ -123,6 +114,7 @@ impl Tail {
                 Some(_) => {}
             }
         }
+        self.latest.add(chunk, sequence);
         let (live_rows, live_bytes) = (chunk.rows(), chunk.document_bytes());
         self.entries.push(Entry { chunk: chunk.clone(), live_rows, live_bytes, hides_rows });
         self.chunks.push(LiveChunk {
@@ -182,20 +174,19 @@ impl Tail {
         let (folded, kept) = self.entries.split_at(entries);
         let first_sequence = self.first_sequence + entries as u64;
         let chunks = self.chunks.iter().filter(|it| it.entries.end > first_sequence);
-        let (chunks, latest) = (chunks.cloned().collect(), self.latest.clone());
+        let (chunks, latest) = (chunks.cloned().collect(), self.latest.since(first_sequence));
         let mut rest = Self { entries: kept.to_vec(), chunks, first_sequence, latest, ..*self };
         let mut changed_again = Vec::new();
         if kept.is_empty() {
-            rest.latest.clear();
             return (rest, changed_again);
         }
         // A compacted chunk may have rows from both sides of the cut.
         let oldest = &mut rest.chunks[0];
         let is_cut = std::mem::replace(&mut oldest.entries.start, first_sequence) < first_sequence;
         for (id, _) in folded.iter().flat_map(|entry| entry.chunk.ids()) {
-            if rest.latest.get(id).is_some_and(|latest| latest.sequence >= first_sequence) {
+            if rest.latest.get(id).is_some() {
                 changed_again.push(id);
-            } else if rest.latest.remove(id).is_some() && is_cut {
+            } else if is_cut {
                 oldest.hide(id);
             }
         }
