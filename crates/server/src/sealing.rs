@@ -10,10 +10,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
 
+/// Room for a token with no body.
+const USUAL_BYTES: usize = 512;
+
 /// What is sealed for one `purpose` opens for no other.
 pub(crate) fn seal(value: &impl Serialize, host: &Host, secret: &Secret, purpose: &str) -> String {
-    let nonce: [u8; NONCE_LEN] = std::array::from_fn(|_| host.random() as u8);
-    let mut bytes = Vec::new();
+    let random = host.token().to_le_bytes();
+    let nonce: [u8; NONCE_LEN] = std::array::from_fn(|index| random[index]);
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
     encoding::write(value, &[], &mut bytes);
     cipher(secret, purpose)
         .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)

@@ -42,6 +42,13 @@ struct Span {
     keys: BTreeMap<RequestHash, (Age, KeptAnswer)>,
     key_bytes: usize,
     counts: BTreeMap<CountKey, Count>,
+    /// 32 bits of each hash in those two. Nearly every look-up finds nothing, and in a busy namespace it
+    /// would otherwise miss the processor's caches at several levels of each span's trees.
+    prints: foldhash::HashSet<u32>,
+}
+
+fn print_of(RequestHash(hash): RequestHash) -> u32 {
+    hash as u32
 }
 
 fn count_key(RequestHash(hash): RequestHash, retry_count: u8) -> CountKey {
@@ -73,8 +80,13 @@ impl ReceiptTable {
 
     /// What became of the latest request under this key.
     pub fn keyed(&self, key: RequestHash, now: Age) -> Option<&KeptAnswer> {
-        let (issued, answer) = self.spans.values().rev().find_map(|span| span.keys.get(&key))?;
+        let (issued, answer) = self.spans_with(key).rev().find_map(|span| span.keys.get(&key))?;
         (!self.is_expired(*issued, now)).then_some(answer)
+    }
+
+    /// The spans that may have a receipt under `hash`.
+    fn spans_with(&self, hash: RequestHash) -> impl DoubleEndedIterator<Item = &Span> {
+        self.spans.values().filter(move |span| span.prints.contains(&print_of(hash)))
     }
 
     /// Whether receipts are missing that would not have expired yet.
@@ -104,7 +116,7 @@ impl ReceiptTable {
     /// The same, with when each was issued.
     pub fn dated(&self, request: RequestHash, now: Age) -> impl Iterator<Item = (u8, Count)> {
         let counts = move || count_key(request, 0)..=count_key(request, u8::MAX);
-        let all = self.spans.values().flat_map(move |span| span.counts.range(counts()));
+        let all = self.spans_with(request).flat_map(move |span| span.counts.range(counts()));
         all.filter(move |(_, (issued, _))| !self.is_expired(*issued, now))
             .map(|(&(_, retry_count), &count)| (retry_count, count))
     }
@@ -132,10 +144,12 @@ impl ReceiptTable {
             Kind::Keyed { key, answer } => {
                 if span.keys.get(&key).is_none_or(|(known, _)| *known < issued) {
                     span.keys.insert(key, (issued, answer));
+                    span.prints.insert(print_of(key));
                     span.key_bytes += bytes;
                 }
             }
             Kind::Numbered { request, retry_count, effect } => {
+                span.prints.insert(print_of(request));
                 let known =
                     span.counts.entry(count_key(request, retry_count)).or_insert((issued, effect));
                 // Two calls of the same bytes. If either was applied, a resend may belong to that one.

@@ -221,7 +221,10 @@ impl Bodies {
             return Some(Bytes::new());
         }
         if view.standing(holder) != Standing::Evicted {
-            return cluster.call(cluster.way_to(holder), Service::Forward, message.clone()).await.ok();
+            return cluster
+                .call(cluster.way_to(holder), Service::Forward, message.clone())
+                .await
+                .ok();
         }
         let lost = view.lost_nodes.iter().find(|(it, _)| it.incarnation == holder);
         let Some((line, _)) = lost.filter(|(_, since)| self.host.now() < *since + HOLD_TIME) else {

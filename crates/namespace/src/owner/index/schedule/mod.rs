@@ -393,7 +393,9 @@ impl Schedule {
             let is_late =
                 may_wait && policy::can_merge_late(&shapes[..run.start], &shapes[run.clone()]);
             shapes[run.clone()].iter_mut().for_each(|shape| shape.merging = true);
-            if is_late || merges == MAX_MERGES && !shapes[run.clone()].iter().any(|shape| shape.overdue) {
+            if is_late
+                || merges == MAX_MERGES && !shapes[run.clone()].iter().any(|shape| shape.overdue)
+            {
                 continue;
             }
             merges += 1;

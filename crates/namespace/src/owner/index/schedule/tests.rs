@@ -127,7 +127,10 @@ fn while_writes_keep_coming_a_modest_tail_grows_for_some_seconds() {
         tail[1].committed_at = at(second);
         !schedule().plan(&facts(second, &tail)).jobs.is_empty()
     };
-    assert_eq!([(2, 3), (2, 4), (4, 1)].map(|(size, age)| is_folded(size, age)), [false, true, true]);
+    assert_eq!(
+        [(2, 3), (2, 4), (4, 1)].map(|(size, age)| is_folded(size, age)),
+        [false, true, true]
+    );
 }
 
 #[test]
