@@ -60,6 +60,7 @@ The testers and reviewers that these pages mention were language models.
 - [A budget of PUTs for many busy namespaces](put-budget.md)
 - [Bulk loads: merging postings, and what bounds one namespace](bulk-loads.md)
 - [Cheaper ingestion](cheaper-ingestion.md)
+- [Ten thousand rows a second into one namespace](hot-ingestion.md)
 - [Hiding overwritten and deleted rows](hiding-rows.md)
 - [Collection](collection.md)
 - [Purging](purging.md)

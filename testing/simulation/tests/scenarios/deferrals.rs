@@ -171,7 +171,8 @@ fn the_eviction_of_both_holders_fails_no_call() {
                 };
                 let (holders, others): (Vec<_>, Vec<_>) = (0..6).partition(holds);
                 assert_eq!(holders.len(), 2);
-                let pause = |node: &usize| is_paused.then(|| fleet.computer(*node).unwrap().pause());
+                let pause =
+                    |node: &usize| is_paused.then(|| fleet.computer(*node).unwrap().pause());
                 let pauses = Vec::from_iter(holders.iter().map(pause));
                 holders.iter().for_each(|node| world.evict(*node));
                 let wake = async {

@@ -42,3 +42,45 @@ fn a_node_with_many_small_tails_folds_them_late_but_for_those_that_a_client_wait
         },
     );
 }
+
+/// The manual's prices rest on these counts. Each namespace stays open, and its receipts expire between its writes.
+#[test]
+fn lone_writes_on_a_busy_node_share_their_merges() {
+    const NAMESPACES: usize = 300;
+    const ROUNDS: u64 = 3;
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.nodes, plan.settings) = (1, freshet_namespace::Settings::default());
+        let client = &Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        let write = async |number: usize, id| {
+            let (name, write) = (format!("tenant-{number}"), upsert(client, [id], 0));
+            sleep(ms(50) * number as u32).await;
+            let written = client.send_deferrable(&name, &write).await;
+            assert!(matches!(written, Attempt::Answered((200, _))), "{written:?}");
+        };
+        for id in 0..=ROUNDS {
+            join_all((0..NAMESPACES).map(|number| write(number, id))).await;
+            sleep(ms(400_000)).await;
+            if id == 0 {
+                world.storage.take_requests();
+            }
+        }
+        let mut requests = world.storage.take_requests();
+        requests.retain(|it| !it.is_for_membership());
+        let each = |verb, part| {
+            let count =
+                requests.iter().filter(|it| it.verb == verb && it.key.contains(part)).count();
+            count as f64 / (NAMESPACES as f64 * ROUNDS as f64)
+        };
+        for part in ["", "/log/", "floors/", "heads/", "chores/", "/segments/", "/receipts/"] {
+            println!(
+                "{part:12} {:.1} PUTs, {:.1} GETs",
+                each(Verb::Put, part),
+                each(Verb::Get, part)
+            );
+        }
+        assert!(each(Verb::Put, "/segments/") < 1.6);
+    });
+    told.unwrap();
+}
