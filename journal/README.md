@@ -61,6 +61,8 @@ The testers and reviewers that these pages mention were language models.
 - [Bulk loads: merging postings, and what bounds one namespace](bulk-loads.md)
 - [Cheaper ingestion](cheaper-ingestion.md)
 - [Ten thousand rows a second into one namespace](hot-ingestion.md)
+- [What staging costs, and a batch's CPU once more](cost-of-staging.md)
+- [The bill for writes, counted](the-bill.md)
 - [Hiding overwritten and deleted rows](hiding-rows.md)
 - [Collection](collection.md)
 - [Purging](purging.md)

@@ -39,4 +39,5 @@ These are stories in the simulation, with a backlog of eight seconds of writes. 
 | One entry cannot be read for 22 s, and then the upload hangs for 22 | `a_fold_that_outlasts` |
 | One entry cannot be read for 100 s | `the_folds_after_one_that_keeps_failing` |
 
-The order of downloads and the borrowing of memory have no measurement of their own.
+They were not run on the old code. The order of downloads and the borrowing of memory have no measurement of their own, and the full load has not been run on real processes.
+Seeds 1,799,573,300,000 and the next 999 pass. In them a second attempt won 23 folds, and 504 requests were repeated in place of their jobs.
