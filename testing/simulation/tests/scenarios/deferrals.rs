@@ -165,9 +165,14 @@ fn the_eviction_of_both_holders_fails_no_call() {
             async |client| {
                 let (fleet, world) = (&client.fleet, &client.fleet.world);
                 send(client, 0, Request::post(PATH), &put(2, 1)).await;
-                let location = location(post(client, &put(1, 4_000), 0).await);
+                // A small body would not show in the nodes' memory.
+                let mut write = put(1, 1);
+                write["upsert_rows"][0]["text"] = "a".repeat(400_000).into();
+                write["schema"] = json!({"text": {"type": "string", "filterable": false}});
+                let location = location(post(client, &write, 0).await);
                 let holds = |node: &usize| {
-                    fleet.node(*node).unwrap().namespaces().memory().held_bytes(Pool::Requests) > 0
+                    fleet.node(*node).unwrap().namespaces().memory().held_bytes(Pool::Requests)
+                        > 300_000
                 };
                 let (holders, others): (Vec<_>, Vec<_>) = (0..6).partition(holds);
                 assert_eq!(holders.len(), 2);

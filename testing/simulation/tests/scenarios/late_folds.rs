@@ -43,10 +43,11 @@ fn a_node_with_many_small_tails_folds_them_late_but_for_those_that_a_client_wait
     );
 }
 
-/// The manual's prices rest on these counts. Each namespace stays open, and its receipts expire between its writes.
+/// The manual's prices rest on these counts. The writes come steadily, at nearly twice the node's budget of folds.
+/// Each namespace stays open, and its receipts expire between its writes.
 #[test]
 fn lone_writes_on_a_busy_node_share_their_merges() {
-    const NAMESPACES: usize = 300;
+    const NAMESPACES: usize = 600;
     const ROUNDS: u64 = 3;
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
@@ -55,13 +56,12 @@ fn lone_writes_on_a_busy_node_share_their_merges() {
         client.fleet.settle().await;
         let write = async |number: usize, id| {
             let (name, write) = (format!("tenant-{number}"), upsert(client, [id], 0));
-            sleep(ms(50) * number as u32).await;
+            sleep(ms(550) * number as u32).await;
             let written = client.send_deferrable(&name, &write).await;
             assert!(matches!(written, Attempt::Answered((200, _))), "{written:?}");
         };
         for id in 0..=ROUNDS {
             join_all((0..NAMESPACES).map(|number| write(number, id))).await;
-            sleep(ms(400_000)).await;
             if id == 0 {
                 world.storage.take_requests();
             }
