@@ -35,7 +35,7 @@ A hundred of those PUTs are the log, at the nodes' [budget](put-budget.md). What
 
 ## Lone writes
 
-The manual said 8 PUTs. Counted in the simulation until its receipt has expired, **a lone write took 15.6, and 12.6 GETs.**
+The manual said 8 PUTs. Counted in the simulation on a node within its budget, and until its receipt has expired, **a lone write took 15.6, and 12.6 GETs.**
 
 | | Log | Floor | Head | Marker | Segment | Receipts |
 |---|--:|--:|--:|--:|--:|--:|
@@ -44,7 +44,7 @@ The manual said 8 PUTs. Counted in the simulation until its receipt has expired,
 | The merge with the last small segment | | 1 | 1 | 1 | 1 | |
 | The expiry of its receipt | | 1 | 1 | | | |
 
-A node that is over its [budget of folds](late-folds.md) now merges segments under 1 MiB only four at a time, unless the namespace is to be purged or released. On real processes, 900 lone writes to 150 namespaces then made 225 merges, against 825. That is 13 PUTs a write.
+A node that is over its [budget of folds](late-folds.md) now merges segments under 1 MiB only four at a time, unless the namespace is to be purged or released. On real processes, 900 lone writes to 150 namespaces then made 225 merges, against 825. A story with a steady load counts 11.1 PUTs and 8.5 GETs a write, since the owner then also keeps its marker.
 
 | Not built | Saves, PUTs | Why |
 |---|--:|---|
@@ -58,10 +58,10 @@ A node that is over its [budget of folds](late-folds.md) now merges segments und
 |---|--:|--:|---|
 | Machines and storage | $9,730 | $9,730 | Not measured again |
 | Busy namespaces | $9,300 | $6,900 | Four times the run above, less membership, and with expiries |
-| Lone writes | $2,300 | $3,600 | 20 a second, as counted |
+| Lone writes | $2,300 | $3,100 | 20 a second, as counted |
 | First queries, and membership | $2,000 | $2,000 | Not measured again |
-| **In one zone** | $23,300 | **$22,200** | |
-| **In three** | $30,700 | **$29,600** | The traffic was not measured again |
+| **In one zone** | $23,300 | **$21,700** | |
+| **In three** | $30,700 | **$29,100** | The traffic was not measured again |
 
-**The aim of $15,000 is missed.** The changes here save about $1,900, and the rest of the difference corrects estimates. With no requests at all, three zones would cost $17,000.
+**The aim of $15,000 is missed.** The changes here save about $1,800, and the rest of the difference corrects estimates. With no requests at all, three zones would cost $17,000.
 So $15,000 takes four nodes in place of eight, which also halves the log's budget and saves $7,300 in all, and a single zone for each namespace's traffic. $10,000 takes a log for each node as well.
