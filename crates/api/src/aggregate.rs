@@ -19,6 +19,7 @@ type Call<'a> = Elements<&'a RawValue, 3>;
 pub fn parse_aggregates(
     Members(entries): AggregateBody<'_>,
     group_by: Option<&RawValue>,
+    order: &[(String, bool)],
     offset: u64,
     limit: Option<usize>,
 ) -> Result<OutputRequest, Error> {
@@ -49,7 +50,20 @@ pub fn parse_aggregates(
         Ok(offset) if offset <= MAX_QUERY_ROWS - limit.unwrap_or(1) => offset,
         _ => refuse!("`offset` plus the limit may be at most {MAX_QUERY_ROWS}"),
     };
-    let groups = GroupRequest { keys, offset, limit: limit.unwrap_or(MAX_QUERY_ROWS - offset) };
+    let place = |(label, descending): &(String, bool)| {
+        let is_ordered = |it: &AggregateRequest| !matches!(it, AggregateRequest::Distinct(_));
+        let of_aggregates = aggregates.iter().map(|it| it.0 == *label && is_ordered(&it.1));
+        match keys.iter().map(|it| it.0 == *label).chain(of_aggregates).position(|it| it) {
+            Some(place) => Ok((place, *descending)),
+            None => refuse!(
+                "cannot order groups by `{}`: give the label of a key, or of an aggregate other than `Distinct`",
+                excerpt(label)
+            ),
+        }
+    };
+    let order = order.iter().map(place).collect::<Result<_, Error>>()?;
+    let limit = limit.unwrap_or(MAX_QUERY_ROWS - offset);
+    let groups = GroupRequest { keys, offset, limit, order };
     Ok(OutputRequest::Aggregates(aggregates, Some(groups)))
 }
 

@@ -54,7 +54,11 @@ impl Plan<'_> {
             Output::Aggregates(all) => self.line(0, format!("work out {} aggregates", all.len())),
             Output::Groups(grouping) => {
                 let keys = self.names(grouping.keys.iter().flat_map(|(_, term)| term.fields()));
-                self.line(0, format!("aggregate the first {} groups by {keys}", grouping.limit));
+                let which = match &grouping.order {
+                    Some(order) => format!("all the groups, to return {} of them,", order.limit),
+                    None => format!("the first {} groups", grouping.limit),
+                };
+                self.line(0, format!("aggregate {which} by {keys}"));
             }
         }
         if let Some(filter) = filter {

@@ -6,12 +6,13 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use freshet_model::request::limits::{MAX_COMPUTED, MAX_SUBQUERIES};
-use freshet_model::request::{ComputeRequest, OutputRequest, PerGroup, Subquery};
-use freshet_model::{Answer, Computed, Error, Id, Measure, Name, Row, refuse};
+use freshet_model::request::{Collapse, ComputeRequest, OutputRequest, Subquery};
+use freshet_model::{Answer, Computed, Error, Id, Measure, NAMESPACE, Name, Row, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::json::{Elements, Object, as_text, parse_part};
+use crate::limit::{Distinct, Limit};
 
 const DEFAULT_RANK_CONSTANT: u64 = 60;
 /// Up to here, the terms of neighbouring ranks differ by far more than [`ROUNDING`].
@@ -22,16 +23,19 @@ const WEIGHTS: RangeInclusive<f64> = 1e-300..=1e300;
 const ROUNDING: f64 = 2.0 * MAX_SUBQUERIES as f64 * f64::EPSILON;
 /// Each query computes its rows' groups under this name, which no client can use.
 const GROUP: &str = "$group";
+/// And their vectors under this one.
+const POINT: &str = "$fused_point";
 
 /// How the rows of a request's queries are fused, and which of them are returned.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Fusion {
     rank_constant: f64,
     weights: [f64; MAX_SUBQUERIES],
-    offset: usize,
-    limit: usize,
+    /// Without `limit.distinct`, no row has a vector to compare, and this only cuts the list.
+    page: Collapse,
     /// The most rows of one group.
     group_limit: usize,
+    is_grouped_by_namespace: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -47,7 +51,7 @@ impl Fusion {
         raw: &RawValue,
         queries: &mut [Subquery],
         offset: Option<u64>,
-        (limit, per): (Option<usize>, Option<PerGroup>),
+        Limit { total: limit, per, distinct }: Limit,
     ) -> Result<Self, Error> {
         let Elements::<&RawValue, 2>(parts) = parse_part("rerank_by", raw)?;
         if parts.first().and_then(|method| as_text(method)).as_deref() != Some("RRF") {
@@ -57,9 +61,15 @@ impl Fusion {
         }
         let options = parts.get(1).map(|raw| parse_part("rerank_by", raw)).transpose()?;
         let Options { rank_constant, weights } = options.map(|Object(it)| it).unwrap_or_default();
-        let aggregates = |query: &Subquery| matches!(query.output, OutputRequest::Aggregates(..));
-        if queries.len() < 2 || queries.iter().any(aggregates) {
-            refuse!("`rerank_by` needs two or more `queries`, none of which aggregates");
+        let is_ranking = |query: &Subquery| matches!(query.output, OutputRequest::Rows { .. });
+        let rankings = queries.iter().filter(|query| is_ranking(query)).count();
+        if rankings < 2 {
+            refuse!("`rerank_by` needs two or more `queries` for rows");
+        }
+        if distinct.as_ref().is_some_and(|it| it.candidates.is_some()) {
+            refuse!(
+                "beside `rerank_by`, `limit.distinct` has no `candidates`: they are the rows of the `queries`"
+            );
         }
         if rank_constant.is_some_and(|it| !(1..=MAX_RANK_CONSTANT).contains(&it)) {
             refuse!("`rank_constant` must be at least 1, and at most {MAX_RANK_CONSTANT}");
@@ -67,35 +77,51 @@ impl Fusion {
         if offset.is_some() && limit.is_none() {
             refuse!("an `offset` beside `rerank_by` needs a `limit`");
         }
+        let page = Collapse {
+            min_distance: distinct.as_ref().map_or(0.0, |it| it.min_dist),
+            offset: usize::try_from(offset.unwrap_or(0)).unwrap_or(usize::MAX),
+            limit: limit.unwrap_or(usize::MAX),
+        };
         let mut fusion = Self {
             rank_constant: rank_constant.unwrap_or(DEFAULT_RANK_CONSTANT) as f64,
             weights: [1.0; MAX_SUBQUERIES],
-            offset: usize::try_from(offset.unwrap_or(0)).unwrap_or(usize::MAX),
-            limit: limit.unwrap_or(usize::MAX),
+            page: if distinct.is_some() { page.checked()? } else { page },
             group_limit: per.as_ref().map_or(usize::MAX, |per| per.limit),
+            is_grouped_by_namespace: per
+                .iter()
+                .flat_map(|it| &it.attributes)
+                .any(|it| it == NAMESPACE),
         };
         if let Some(Elements(weights)) = weights {
-            if weights.len() != queries.len() || weights.iter().any(|it| !WEIGHTS.contains(it)) {
+            if weights.len() != rankings || weights.iter().any(|it| !WEIGHTS.contains(it)) {
                 refuse!(
-                    "`weights` must hold one positive number for each of the `queries`, within {WEIGHTS:?}"
+                    "`weights` must hold one positive number for each of the `queries` for rows, within {WEIGHTS:?}"
                 );
             }
             fusion.weights[..weights.len()].copy_from_slice(&weights);
         }
         share_computed_scores(queries)?;
         for query in queries {
+            let OutputRequest::Rows { computed, .. } = &mut query.output else { continue };
             query.is_fused = true;
-            if let (OutputRequest::Rows { computed, .. }, Some(per)) = (&mut query.output, &per) {
-                computed.push((GROUP.into(), ComputeRequest::Group(per.clone())));
-            }
+            computed.extend(per.clone().map(|per| (GROUP.into(), ComputeRequest::Group(per))));
+            let point = |it: &Distinct| (POINT.into(), ComputeRequest::Point(it.vector.clone()));
+            computed.extend(distinct.as_ref().map(point));
         }
         Ok(fusion)
     }
 
-    /// The fused rows, best first and then by id. Each has all that any query returned of it.
-    pub(crate) fn fuse(&self, answers: &[Answer]) -> Answer {
+    /// The fused rows, and then the aggregates among the `answers`.
+    pub(crate) fn apply(&self, answers: &[Answer]) -> Vec<Answer> {
+        let is_ranking = |answer: &&Answer| matches!(answer, Answer::Rows(_));
+        let fused = self.fuse(answers.iter().filter(is_ranking));
+        [fused].into_iter().chain(answers.iter().filter(|it| !is_ranking(it)).cloned()).collect()
+    }
+
+    /// Best first, and then by id. Each row has all that any query returned of it.
+    fn fuse<'a>(&self, answers: impl Iterator<Item = &'a Answer>) -> Answer {
         let mut found: BTreeMap<_, (Row, f64)> = BTreeMap::new();
-        for (answer, weight) in answers.iter().zip(self.weights) {
+        for (answer, weight) in answers.zip(self.weights) {
             for (row, rank) in answer.rows().iter().zip(1u32..) {
                 let entry = found.entry(identity(row)).and_modify(|(whole, _)| join(whole, row));
                 let (_, score) = entry.or_insert_with(|| (row.clone(), 0.0));
@@ -113,13 +139,11 @@ impl Fusion {
         scored.retain_mut(|(row, _)| {
             let group = row.computed.extract_if(.., |(name, _)| **name == *GROUP).next();
             let Some((_, Computed::Group(group))) = group else { return true };
+            let group = (group, row.namespace().filter(|_| self.is_grouped_by_namespace).cloned());
             *counts.entry(group).and_modify(|count| *count += 1).or_insert(1) <= self.group_limit
         });
-        let page = scored.into_iter().skip(self.offset).take(self.limit);
-        Answer::Rows(
-            page.map(|(row, score)| Row { distance: Some(Measure::Double(score)), ..row })
-                .collect(),
-        )
+        let shown = |(row, score)| Row { distance: Some(Measure::Double(score)), ..row };
+        Answer::Rows(self.page.cut(scored.into_iter().map(shown), POINT))
     }
 }
 
@@ -129,7 +153,9 @@ fn share_computed_scores(queries: &mut [Subquery]) -> Result<(), Error> {
     let mut shared = BTreeMap::new();
     for query in &*queries {
         let OutputRequest::Rows { computed, .. } = &query.output else { continue };
-        let scores = computed.iter().filter(|it| !matches!(it.1, ComputeRequest::Highlight(..)));
+        let scores = computed
+            .iter()
+            .filter(|it| matches!(it.1, ComputeRequest::Score(_) | ComputeRequest::Distance(..)));
         shared.extend(scores.cloned());
     }
     if shared.len() > MAX_COMPUTED {

@@ -14,6 +14,7 @@ mod fields;
 mod filter;
 mod fusion;
 mod json;
+mod limit;
 mod list;
 mod metadata;
 mod model_query;

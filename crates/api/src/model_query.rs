@@ -52,8 +52,8 @@ impl ModelQuery {
         let parse = |Elements(all): Elements<Box<RawValue>, _>| {
             all.iter().map(|raw| Fields::parse("queries", raw)).collect::<Result<Vec<_>, _>>()
         };
-        let queries = listed.map(parse).transpose()?;
-        let reranking = Reranking::take_from(&mut outer, queries.as_deref())?;
+        let mut queries = listed.map(parse).transpose()?;
+        let reranking = Reranking::take_from(&mut outer, queries.as_deref_mut())?;
         let mut texts = Vec::new();
         for (number, query) in
             queries.as_deref().unwrap_or(std::slice::from_ref(&outer)).iter().enumerate()

@@ -7,7 +7,7 @@ use freshet_model::request::limits::{
 };
 use freshet_model::request::{
     Attributes, CursorRequest, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest,
-    Subquery,
+    Subquery, Trim,
 };
 use freshet_model::{ClusterShare, Error, Measure, Metric, refuse};
 use serde::{Deserialize, Deserializer};
@@ -21,6 +21,7 @@ use crate::fusion::Fusion;
 use crate::json::{
     self, Elements, Object, as_text, count, inside_array, is_object, parse_body, parse_part,
 };
+use crate::limit::Limit;
 use crate::packed_vectors::pack_vectors;
 use crate::schema::{DistanceMetric, parse_recall_target};
 use crate::score::parse_score;
@@ -56,6 +57,7 @@ struct QueryBody<'a> {
     offset: Option<Option<u64>>,
     #[serde(default, deserialize_with = "present")]
     after: Option<Option<&'a RawValue>>,
+    max_dist: Option<&'a RawValue>,
     filters: Option<&'a RawValue>,
     include_attributes: Option<&'a RawValue>,
     exclude_attributes: Option<Names>,
@@ -104,20 +106,6 @@ struct Consistency {
 enum Level {
     Strong,
     Eventual,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Limit {
-    total: Option<u64>,
-    per: Option<Object<Per>>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Per {
-    attributes: Elements<String, MAX_KEYS>,
-    limit: u64,
 }
 
 #[derive(Default, Deserialize)]
@@ -182,7 +170,8 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     };
     let (mut fusing, is_page) = (None, query.rerank_by.is_some() && query.offset.is_some());
     if let Some(raw) = query.rerank_by {
-        fusing = Some((raw, query.offset.take().flatten(), query.row_limit()?));
+        fusing =
+            Some((raw, query.offset.take().flatten(), Limit::parse(query.top_k, query.limit)?));
         (query.top_k, query.limit) = (None, None);
     }
     if let Some(field) = query.first_field() {
@@ -253,6 +242,7 @@ impl QueryBody<'_> {
         self.first_row_field().or(first_given([
             ("top_k", self.top_k.is_some()),
             ("limit", self.limit.is_some()),
+            ("max_dist", self.max_dist.is_some()),
             ("filters", self.filters.is_some()),
             ("distance_metric", self.distance_metric.is_some()),
             ("recall_target", self.recall_target.is_some()),
@@ -279,16 +269,20 @@ impl QueryBody<'_> {
         let recall_target = parse_recall_target(self.recall_target)?;
         let parse_share = |raw: &RawValue| ClusterShare::parse(raw.get().parse().ok());
         let cluster_share = self.cluster_share.map(parse_share).transpose()?;
-        let (limit, per) = self.row_limit()?;
+        let Limit { total: limit, per, distinct } = Limit::parse(self.top_k, self.limit)?;
+        let max_distance = self.max_dist.map(|raw| parse_distance("max_dist", raw)).transpose()?;
         let is_page = self.offset.is_some() || self.after.is_some();
         let skipped_groups = self.group_by.and_then(|_| self.offset.take()?).unwrap_or(0);
-        let output = match (self.aggregate_by.take(), self.first_row_field()) {
+        let order =
+            self.group_by.and_then(|_| self.order_by.take().or_else(|| self.rank_by.take()));
+        let mut output = match (self.aggregate_by.take(), self.first_row_field()) {
             (Some(_), Some(field)) => refuse!("`aggregate_by` cannot be used with `{field}`"),
             (Some(_), None) if per.is_some() => {
                 refuse!("`aggregate_by` cannot be used with `limit.per`")
             }
             (Some(aggregates), None) => {
-                parse_aggregates(aggregates, self.group_by, skipped_groups, limit)?
+                let order = order.map(parse_group_order).transpose()?.unwrap_or_default();
+                parse_aggregates(aggregates, self.group_by, &order, skipped_groups, limit)?
             }
             (None, _) if self.group_by.is_some() => refuse!("`group_by` needs `aggregate_by`"),
             (None, _) => self.into_rows(limit, per)?,
@@ -306,7 +300,15 @@ impl QueryBody<'_> {
         if cluster_share.is_some() && recall_target.is_some() {
             refuse!("`cluster_share` promises no recall, so it cannot have a `recall_target`");
         }
+        let is_by_distance =
+            matches!(output, OutputRequest::Rows { rank_by: RankBy::Nearest { .. }, .. });
+        if max_distance.is_some() && !is_by_distance {
+            refuse!("`max_dist` is only for a `rank_by` with `ANN` or `kNN`");
+        }
+        let collapse = distinct.map(|it| it.widen(&mut output)).transpose()?;
+        let is_trimmed = max_distance.is_some() || collapse.is_some();
         Ok(Subquery {
+            trim: is_trimmed.then(|| Box::new(Trim { max_distance, collapse })),
             filter,
             metric,
             recall_target,
@@ -317,22 +319,6 @@ impl QueryBody<'_> {
             is_probe: false,
             unknown_is_null,
         })
-    }
-
-    fn row_limit(&self) -> Result<(Option<usize>, Option<PerGroup>), Error> {
-        let mut per_group = None;
-        let (field, limit) = match (self.top_k, self.limit) {
-            (Some(_), Some(_)) => refuse!("`top_k` and `limit` mean the same: give only one"),
-            (None, Some(raw)) if is_object(raw) => {
-                let Limit { total, per } = parse_part("limit", raw)?;
-                per_group = per.map(|Object(per)| per.check()).transpose()?;
-                ("limit.total", total.unwrap_or(0))
-            }
-            (None, Some(raw)) => ("limit", parse_part("limit", raw)?),
-            (Some(top_k), None) => ("top_k", top_k),
-            (None, None) => return Ok((None, None)),
-        };
-        Ok((Some(count(field, limit, MAX_QUERY_ROWS)?), per_group))
     }
 
     fn into_rows(
@@ -375,16 +361,6 @@ impl QueryBody<'_> {
     }
 }
 
-impl Per {
-    fn check(self) -> Result<PerGroup, Error> {
-        let Elements(attributes) = self.attributes;
-        if attributes.is_empty() {
-            refuse!("`limit.per.attributes` must hold 1 to {MAX_KEYS} attributes");
-        }
-        Ok(PerGroup { attributes, limit: count("limit.per.limit", self.limit, MAX_QUERY_ROWS)? })
-    }
-}
-
 #[derive(PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Direction {
@@ -406,13 +382,29 @@ fn parse_cursor(raw: &RawValue) -> Result<CursorRequest, Error> {
         id: &'a RawValue,
     }
     let Object(After { distance, id }) = parse_part("after", raw)?;
+    let distance = parse_distance("after.$dist", distance)?;
+    Ok(CursorRequest { distance, id: json::literal("after.id", id)? })
+}
+
+/// A distance that a reply has shown comes back as just that.
+fn parse_distance(field: &str, raw: &RawValue) -> Result<f64, Error> {
     // The digits are read as 32 bits at once, since to round them twice can give the next number.
-    let distance = match (parse_part("after.$dist", distance)?, distance.get().parse::<f32>()) {
-        (..0.0, _) => refuse!("`after.$dist` cannot be negative"),
+    Ok(match (parse_part(field, raw)?, raw.get().parse::<f32>()) {
+        (..0.0, _) => refuse!("`{field}` cannot be negative"),
         (_, Ok(narrow)) if narrow.is_normal() => narrow.into(),
         (wide, _) => Measure::of_distance(wide).to_f64(),
-    };
-    Ok(CursorRequest { distance, id: json::literal("after.id", id)? })
+    })
+}
+
+/// Labels, each with whether it descends.
+fn parse_group_order(raw: &RawValue) -> Result<Vec<(String, bool)>, Error> {
+    match parse_rank_by(raw)? {
+        RankBy::Field { name, descending } => Ok(vec![(name, descending)]),
+        RankBy::Fields(keys) => Ok(keys),
+        _ => refuse!(
+            "with `group_by`, `order_by` is [label, \"asc\" or \"desc\"], or a list of those"
+        ),
+    }
 }
 
 fn first_given<const N: usize>(fields: [(&'static str, bool); N]) -> Option<&'static str> {

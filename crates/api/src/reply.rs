@@ -106,20 +106,20 @@ impl Returned {
 pub struct QueryReply<'a> {
     outcome: &'a QueryOutcome,
     options: ReplyOptions,
-    fused: Option<Answer>,
+    fused: Option<Vec<Answer>>,
     returned: Returned,
 }
 
 impl<'a> QueryReply<'a> {
     /// Does that fusion.
     pub fn new(outcome: &'a QueryOutcome, options: ReplyOptions) -> Self {
-        let fused = options.fusion.map(|fusion| fusion.fuse(&outcome.answers));
+        let fused = options.fusion.map(|fusion| fusion.apply(&outcome.answers));
         let reply = Self { outcome, options, fused, returned: Returned::default() };
         Self { returned: reply.answers().iter().fold(reply.returned, Returned::and), ..reply }
     }
 
     fn answers(&self) -> &[Answer] {
-        self.fused.as_ref().map_or(&self.outcome.answers[..], std::slice::from_ref)
+        self.fused.as_ref().unwrap_or(&self.outcome.answers)
     }
 
     /// Its rows, in order.
@@ -148,6 +148,9 @@ impl<'a> QueryReply<'a> {
         }
         if !outcome.lacking.is_empty() {
             out.text(r#","lacking":"#).json(&outcome.lacking);
+        }
+        if outcome.notes.as_ref().is_some_and(|it| it.lacks_candidates) {
+            out.text(r#","candidates_exhausted":true"#);
         }
         let (size, ratio) = (outcome.size, outcome.cache_hit_ratio);
         out.text(r#","billing":{"billable_logical_bytes_queried":"#).json(&size.logical_bytes);
@@ -435,7 +438,7 @@ impl Buffer {
     fn computed(&mut self, computed: &Computed) {
         match computed {
             Computed::Number(number) => self.measure(*number),
-            Computed::Null | Computed::Group(_) => self.json(&()),
+            Computed::Null | Computed::Group(_) | Computed::Point(..) => self.json(&()),
             Computed::Namespace(name) => self.json(name.as_str()),
             Computed::Bool(value) => self.json(value),
             Computed::Fragments(fragments) => self.array(fragments, Self::fragment),

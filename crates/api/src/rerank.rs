@@ -41,13 +41,15 @@ struct Limit<'a> {
     total: u64,
     #[serde(borrow)]
     per: Option<&'a RawValue>,
+    #[serde(borrow)]
+    distinct: Option<&'a RawValue>,
 }
 
 impl Reranking {
     /// Leaves in `outer` a request for the candidates, as one list.
     pub(crate) fn take_from(
         outer: &mut Fields,
-        queries: Option<&[Fields]>,
+        mut queries: Option<&mut [Fields]>,
     ) -> Result<Option<Self>, Error> {
         if !outer.0.get("rerank_by").is_some_and(|raw| is_object(raw)) {
             return Ok(None);
@@ -59,12 +61,22 @@ impl Reranking {
             refuse!("`rerank_by.query` may have at most {MAX_QUERY_TEXT_CHARS} characters");
         }
         let mut reranking = Self { model, query, attribute, offset: 0, limit: usize::MAX };
+        // As beside a fusion, the rows are the first result, and aggregates follow.
+        let aggregates =
+            |query: &Fields| query.0.get("aggregate_by").is_some_and(|it| is_object(it));
+        queries.iter_mut().for_each(|all| all.sort_by_key(aggregates));
+        let queries = queries.map(|all| &all[..all.partition_point(|it| !aggregates(it))]);
         reranking.check(queries.unwrap_or(std::slice::from_ref(outer)))?;
         let Some(queries) = queries else { return Ok(Some(reranking)) };
         let offset = outer.take::<u64>("offset")?;
         match row_limit(outer)? {
             Some(Limit { per: Some(_), .. }) => {
                 refuse!("beside a model's `rerank_by`, put `limit.per` in each of the `queries`")
+            }
+            Some(Limit { distinct: Some(_), .. }) => {
+                refuse!(
+                    "beside a model's `rerank_by`, put `limit.distinct` in each of the `queries`"
+                )
             }
             Some(Limit { total, .. }) => reranking.limit = count("limit", total, MAX_QUERY_ROWS)?,
             None if offset.is_some() => refuse!("an `offset` beside `rerank_by` needs a `limit`"),
@@ -128,9 +140,13 @@ impl Reranking {
             raw_json(&row)
         });
         let rows = Vec::from_iter(page);
-        let (name, value) = match reply.contains_key("results") {
-            true => ("results", raw_json(&[BTreeMap::from([("rows", rows)])])),
-            false => ("rows", raw_json(&rows)),
+        let (name, value) = match reply.get("results") {
+            Some(results) => {
+                let first = raw_json(&BTreeMap::from([("rows", rows)]));
+                let others = results_in(results)?.into_iter().skip(1);
+                ("results", raw_json(&Vec::from_iter([&*first].into_iter().chain(others))))
+            }
+            None => ("rows", raw_json(&rows)),
         };
         reply.insert(name.into(), &value);
         Ok(serde_json::to_vec(&reply).expect("it is made of JSON"))
@@ -145,7 +161,7 @@ fn row_limit(query: &Fields) -> Result<Option<Limit<'_>>, Error> {
         (None, _) => query.get("limit")?,
         (top_k, None) => top_k,
     };
-    Ok(total.map(|total| Limit { total, per: None }))
+    Ok(total.map(|total| Limit { total, per: None, distinct: None }))
 }
 
 fn parse(reply: &[u8]) -> Result<Members<'_>, Error> {
@@ -155,13 +171,16 @@ fn parse(reply: &[u8]) -> Result<Members<'_>, Error> {
 fn rows_of<'a>(reply: &Members<'a>) -> Result<Vec<Members<'a>>, Error> {
     let rows = match reply.get("results") {
         Some(results) => {
-            let [result]: [Members; 1] =
-                serde_json::from_str(results.get()).map_err(|_| no_rows())?;
-            result.get("rows").copied()
+            let first = *results_in(results)?.first().ok_or_else(no_rows)?;
+            parse(first.get().as_bytes())?.get("rows").copied()
         }
         None => reply.get("rows").copied(),
     };
     rows.and_then(|raw| serde_json::from_str(raw.get()).ok()).ok_or_else(no_rows)
+}
+
+fn results_in(results: &RawValue) -> Result<Vec<&RawValue>, Error> {
+    serde_json::from_str(results.get()).map_err(|_| no_rows())
 }
 
 fn no_rows() -> Error {

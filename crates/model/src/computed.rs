@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::text::{Analysis, Fragmenting};
-use crate::{AttributeId, Field, Filter, Name, Scalar, Score, Vector, VectorId};
+use crate::{AttributeId, Field, Filter, Metric, Name, Scalar, Score, Vector, VectorId};
 
 /// Names each row's [namespace](Computed::Namespace). No client's attribute can have that name.
 pub const NAMESPACE: &str = "$namespace";
@@ -23,6 +23,8 @@ pub enum Computation {
     Highlight(Highlight),
     /// The values of these scalar fields, by which a fusion limits its rows.
     Group(Vec<Field>),
+    /// One of its vectors, by which near-copies are told.
+    Point(VectorId),
 }
 
 impl Computation {
@@ -30,7 +32,7 @@ impl Computation {
     pub fn score(&self) -> Option<&Score> {
         match self {
             Self::Score(score) | Self::Highlight(Highlight { score, .. }) => Some(score),
-            Self::Filter(_) | Self::Distance(..) | Self::Group(_) => None,
+            Self::Filter(_) | Self::Distance(..) | Self::Group(_) | Self::Point(_) => None,
         }
     }
 
@@ -39,7 +41,7 @@ impl Computation {
         match self {
             Self::Score(score) => score.fields(),
             Self::Filter(filter) => filter.fields(),
-            Self::Distance(..) => Vec::new(),
+            Self::Distance(..) | Self::Point(_) => Vec::new(),
             Self::Group(fields) => fields.clone(),
             Self::Highlight(highlight) => vec![Field::Attribute(highlight.attribute)],
         }
@@ -136,6 +138,8 @@ pub enum Computed {
     Group(Vec<Option<Scalar>>),
     /// Where the row is, in a query across namespaces.
     Namespace(Name),
+    /// The row's vector for `limit.distinct`, which takes it out again.
+    Point(Metric, Vector),
 }
 
 /// A piece of a text that matches.

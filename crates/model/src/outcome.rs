@@ -1,5 +1,6 @@
 //! What successful requests return, before it is put into JSON.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -76,6 +77,7 @@ impl Row {
         let bytes = |(_, computed): &(_, Computed)| match computed {
             Computed::Fragments(fragments) => fragments.iter().map(|it| it.text.len() as u64).sum(),
             Computed::Group(_) | Computed::Namespace(_) => 0,
+            Computed::Point(_, vector) => size_of_val(&*vector.0) as u64,
             Computed::Null | Computed::Number(_) | Computed::Bool(_) => size_of::<f32>() as u64,
         };
         self.document.logical_bytes() + self.computed.iter().map(bytes).sum::<u64>()
@@ -104,7 +106,7 @@ pub enum Answer {
     Aggregates(Vec<(String, Aggregated)>),
     /// Aggregates by group.
     Groups {
-        /// For each in ascending order, its labelled keys and then its numbers.
+        /// For each in order, its labelled keys and then its numbers.
         groups: Vec<Vec<(String, Aggregated)>>,
         /// Whether the limit has left any out.
         more: bool,
@@ -112,6 +114,18 @@ pub enum Answer {
 }
 
 impl Aggregated {
+    /// The order of two values of one key or aggregate, with null first.
+    pub fn compare(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Integer(ours), Self::Integer(theirs)) => ours.cmp(theirs),
+            // Adding zero makes the two zeros equal.
+            (Self::Float(ours), Self::Float(theirs)) => (ours + 0.0).total_cmp(&(theirs + 0.0)),
+            (Self::Float(_), _) => Ordering::Greater,
+            (_, Self::Float(_)) => Ordering::Less,
+            _ => self.values().cmp(other.values()),
+        }
+    }
+
     /// The values of rows that it shows, which a count or a sum does not.
     pub fn values(&self) -> &[Scalar] {
         match self {
@@ -165,6 +179,15 @@ pub struct QueryOutcome {
     pub stamps: Stamps,
     /// Of several namespaces, those that lack a vector or a text by which it ranks.
     pub lacking: Vec<Name>,
+    /// What few replies have.
+    pub notes: Option<Box<Notes>>,
+}
+
+/// See [`QueryOutcome::notes`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Notes {
+    /// A page under `limit.distinct` is short, though rows beyond its candidates might have filled it.
+    pub lacks_candidates: bool,
 }
 
 /// The commit stamps of the last changes that a query saw, in milliseconds since 1970.

@@ -87,7 +87,18 @@ pub struct Grouping {
     pub keys: Vec<(String, Term)>,
     /// What to work out for each group.
     pub aggregates: Vec<(String, Aggregate)>,
-    /// How many groups to return, of those with the lowest keys.
+    /// How many groups to keep, of those with the lowest keys.
+    pub limit: usize,
+    /// Which of those to return, unless that is all, by their keys.
+    pub order: Option<Box<GroupOrder>>,
+}
+
+/// An order of groups. It is of no use unless all have been kept, so with any more the answer has none.
+#[derive(Clone, Debug, PartialEq)]
+pub struct GroupOrder {
+    /// Places among the keys and then the aggregates. `true` is descending. Ties go by the keys.
+    pub by: Vec<(usize, bool)>,
+    /// How many groups to return.
     pub limit: usize,
 }
 

@@ -15,7 +15,7 @@ use crate::{Field, Float, Scalar, ScalarType, Schema};
 pub enum Term {
     /// A stored value.
     Field(Field),
-    /// A number, in the type of the operand beside it.
+    /// A number, in the type of the operand beside it. Or, by itself, the name of the namespace.
     Constant(Scalar),
     /// What an attribute that no row has ever had comes to.
     Null,

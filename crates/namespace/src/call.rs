@@ -52,4 +52,7 @@ pub struct QueryText {
     /// The values of those of its subqueries that have been answered. An earlier build cannot parse such a query.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub selected: Option<Arc<Selected>>,
+    /// What `$namespace` stands for, if it is a part of a query across namespaces that speaks of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub namespace: Option<Name>,
 }

@@ -146,7 +146,13 @@ impl Request {
     pub(crate) fn query_text(&self) -> QueryText {
         match self.operation {
             Operation::Query | Operation::Part => {
-                QueryText { body: self.body.clone(), gzipped: self.gzipped, selected: None }
+                let namespace = self.step.as_ref().and_then(|step| step.namespace.clone());
+                QueryText {
+                    body: self.body.clone(),
+                    gzipped: self.gzipped,
+                    selected: None,
+                    namespace,
+                }
             }
             _ => QueryText::default(),
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_cluster::{Incarnation, Wire};
-use freshet_model::{Schema, Size};
+use freshet_model::{Name, Schema, Size};
 use freshet_namespace::{Found, Task};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,9 @@ pub(crate) struct Step {
     /// Whether a legal hold counts as missing. It has rows that were deleted, and readers who were removed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) skips_hold: bool,
+    /// What `$namespace` stands for, if the query speaks of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) namespace: Option<Name>,
 }
 
 /// Names a snapshot that a node keeps for later steps. Each attempt at a first step gets its own, so

@@ -72,7 +72,7 @@ fn found() -> Value {
     let answer = [
         ("rows", array(with(row, "additionalProperties", field)), "Nulls are left out."),
         ("aggregations", map(named("Value")), "In place of `rows`, with `aggregate_by`."),
-        ("aggregation_groups", array(map(named("Value"))), "With `group_by`, in order of key."),
+        ("aggregation_groups", array(map(named("Value"))), "With `group_by`, in order of key or by `order_by`."),
         ("groups_remaining", boolean(), "True if the limit has left some groups out."),
     ];
     let billing = record([
@@ -104,6 +104,7 @@ fn found() -> Value {
     let rest = [
         ("results", array(object(&[], answer.clone())), "For a multi-query, in its order."),
         ("lacking", array(string()), "Of several namespaces, any that lack a vector or text that it ranks by."),
+        ("candidates_exhausted", boolean(), "True if `limit.distinct` left a page short, and more candidates might fill it."),
         ("billing", billing, "Sizes."),
         ("performance", performance, "Times and counts."),
     ];

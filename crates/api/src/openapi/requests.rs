@@ -1,8 +1,8 @@
 //! The schemas of request bodies.
 
 use freshet_model::request::limits::{
-    MAX_AGGREGATES, MAX_DIMENSIONS, MAX_FRAGMENTS, MAX_ID_BYTES, MAX_QUERIED_NAMESPACES,
-    MAX_QUERY_ROWS, MAX_RECALL_SAMPLES, MAX_ROW_TEXT_BYTES, MAX_SUBQUERIES,
+    MAX_AGGREGATES, MAX_CANDIDATES, MAX_DIMENSIONS, MAX_FRAGMENTS, MAX_ID_BYTES,
+    MAX_QUERIED_NAMESPACES, MAX_QUERY_ROWS, MAX_RECALL_SAMPLES, MAX_ROW_TEXT_BYTES, MAX_SUBQUERIES,
 };
 use freshet_model::{Metric, NAMESPACE, Operator, ScalarType};
 use serde_json::{Value, json};
@@ -344,7 +344,17 @@ fn aggregate() -> Value {
     ])
 }
 
-fn query_fields() -> [Property; 15] {
+#[rustfmt::skip]
+fn distinct() -> Property {
+    let rule = object(&["vector", "min_dist"], [
+        ("vector", string(), "The attribute that tells copies."),
+        ("min_dist", with(number(), "exclusiveMinimum", 0), "A row that is nearer than this to a better one is left out."),
+        ("candidates", integer_up_to(MAX_CANDIDATES), "How many rows to look at. Not for a fusion."),
+    ]);
+    ("distinct", rule, "Leaves out near-copies.")
+}
+
+fn query_fields() -> [Property; 16] {
     let sort_key = tuple(&[string(), one_of(&["asc", "desc"])]);
     let rank_by = either(&[
         tuple(&[string(), one_of(&["ANN", "kNN"]), models::query_vector()]),
@@ -357,7 +367,7 @@ fn query_fields() -> [Property; 15] {
     let per =
         ("per", record([group, ("limit", rows(), "The most rows of a group.")]), "Thins the rows.");
     let total = ("total", rows(), "The same as a bare number.");
-    let limit = either(&[rows(), object(&["total"], [total, per])]);
+    let limit = either(&[rows(), object(&["total"], [total, per, distinct()])]);
     let elements = tuple(&[one_of(&["ForEachUnique"]), string()]);
     let group_key = either(&[string(), map(either(&[named("Expression"), elements]))]);
     let aggregates = with(map(aggregate()), "maxProperties", MAX_AGGREGATES);
@@ -365,7 +375,11 @@ fn query_fields() -> [Property; 15] {
     let cursor = record([distance, ("id", named("Id"), "It breaks ties.")]);
     [
         ("rank_by", rank_by.clone(), "The order of the rows. By default, ascending id."),
-        ("order_by", rank_by, "The same as `rank_by`."),
+        (
+            "order_by",
+            rank_by,
+            "The same as `rank_by`. With `group_by`, it sorts groups by their labels.",
+        ),
         ("top_k", rows(), "How many rows. This or `limit` is required unless aggregating."),
         ("limit", limit, "The same as `top_k`."),
         (
@@ -374,6 +388,11 @@ fn query_fields() -> [Property; 15] {
             "Rows to skip first. Even 0 or null makes `ANN` give the true ranking.",
         ),
         ("after", cursor, "With `ANN` or `kNN`: the last row of the page before."),
+        (
+            "max_dist",
+            with(number(), "minimum", 0),
+            "With `ANN` or `kNN`: leaves out rows that are further.",
+        ),
         ("filters", named("Filter"), "Applied before the limit."),
         ("include_attributes", either(&[boolean(), array(string())]), "True is all of them."),
         ("exclude_attributes", array(string()), "Return all attributes but these."),
@@ -416,7 +435,8 @@ fn multi_query() -> Value {
     let queries = with(array(object(&[], query_fields())), "minItems", 1);
     let queries = ("queries", with(queries, "maxItems", MAX_SUBQUERIES), "Run on one snapshot.");
     let constant = ("rank_constant", unsigned(), "At least 1; 60 by default.");
-    let options = object(&[], [constant, ("weights", array(number()), "One for each query.")]);
+    let options =
+        object(&[], [constant, ("weights", array(number()), "One for each query for rows.")]);
     let fusion = either(&[
         tuple(&[one_of(&["RRF"])]),
         tuple(&[one_of(&["RRF"]), options]),
@@ -424,8 +444,11 @@ fn multi_query() -> Value {
     ]);
     let cuts =
         ["top_k", "limit", "offset"].map(|name| query_fields().into_iter().find(|it| it.0 == name));
-    let fusion =
-        ("rerank_by", fusion, "Fuses the rows into one list, which `limit` and `offset` then cut.");
+    let fusion = (
+        "rerank_by",
+        fusion,
+        "Fuses the rows into one list, which `limit` and `offset` then cut. Aggregates follow it.",
+    );
     let fields = request_fields().into_iter().chain([queries, fusion]);
     object(&["queries"], fields.chain(cuts.into_iter().flatten()))
 }

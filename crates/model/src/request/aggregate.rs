@@ -1,8 +1,9 @@
 //! Aggregates and groups as clients write them, and their binding.
 
 use super::binder::{comparable_field, find_field};
+use super::limits::MAX_ORDERED_GROUPS;
 use super::{TermRequest, excerpt};
-use crate::{Aggregate, Error, Field, Grouping, Output, Ranking, Schema, Term, refuse};
+use crate::{Aggregate, Error, Field, GroupOrder, Grouping, Output, Ranking, Schema, Term, refuse};
 
 /// An [`Aggregate`] that names its attribute.
 #[derive(Clone, Debug)]
@@ -36,6 +37,8 @@ pub struct GroupRequest {
     pub offset: usize,
     /// The most groups after those.
     pub limit: usize,
+    /// `order_by`, as in [`GroupOrder::by`]. It may be empty.
+    pub order: Vec<(usize, bool)>,
 }
 
 /// One entry of `group_by`.
@@ -54,7 +57,7 @@ pub(super) fn bind_aggregates(
 ) -> Result<Output, Error> {
     let bind = |(label, it): &(String, AggregateRequest)| Ok((label.clone(), it.bind(schema)?));
     let aggregates = aggregates.iter().map(bind).collect::<Result<_, Error>>()?;
-    let Some(GroupRequest { keys, offset, limit }) = groups else {
+    let Some(GroupRequest { keys, offset, limit, order }) = groups else {
         return Ok(Output::Aggregates(aggregates));
     };
     let bind = |(label, key): &(String, GroupKey)| {
@@ -67,7 +70,10 @@ pub(super) fn bind_aggregates(
         Ok((label.clone(), term))
     };
     let keys = keys.iter().map(bind).collect::<Result<_, Error>>()?;
-    Ok(Output::Groups(Grouping { keys, aggregates, limit: offset + limit }))
+    let limit = offset + limit;
+    let order = (!order.is_empty()).then(|| Box::new(GroupOrder { by: order.clone(), limit }));
+    let limit = if order.is_some() { MAX_ORDERED_GROUPS } else { limit };
+    Ok(Output::Groups(Grouping { keys, aggregates, limit, order }))
 }
 
 impl AggregateRequest {

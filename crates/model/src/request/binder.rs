@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use super::excerpt;
 use super::limits::{MAX_PATTERNS, MAX_SELECTS};
-use crate::{AttributeId, Error, Field, ScalarType, Schema, ValueType, refuse};
+use crate::{AttributeId, Error, Field, NAMESPACE, ScalarType, Schema, ValueType, refuse};
 
 /// What a filter selects rows for. One that changes them is held to stricter rules.
 #[derive(Clone, Copy, PartialEq)]
@@ -136,6 +136,9 @@ pub(super) fn find_field(schema: &Schema, name: &str) -> Result<(Field, ValueTyp
     match schema.attribute(name) {
         Some((id, attribute)) => Ok((Field::Attribute(id), attribute.value_type())),
         None if schema.vector_named(name).is_some() => Err("a vector cannot be used here"),
+        None if name == NAMESPACE => Err(
+            "only a query across namespaces has it, to filter, sort, limit or group by as a string",
+        ),
         None if enclosing_json(schema, name).is_some() => Err(
             "attribute not found in schema: declare the path in the `paths` of its json attribute",
         ),

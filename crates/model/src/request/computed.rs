@@ -24,6 +24,8 @@ pub enum ComputeRequest {
     Highlight(String, HighlightOptions, Option<ScoreRequest>),
     /// The row's group under the `limit.per` of the fusion that it goes into.
     Group(PerGroup),
+    /// This vector of the row, for `limit.distinct`.
+    Point(String),
 }
 
 impl ComputeRequest {
@@ -35,6 +37,14 @@ impl ComputeRequest {
             }
             Self::Score(score) => score.bind(binder).map(Computation::Score),
             Self::Group(per) => per.fields(binder.schema).map(Computation::Group),
+            Self::Point(name) => match binder.schema.vector_named(name) {
+                Some((attribute, _)) => Ok(Computation::Point(attribute)),
+                // There is no row yet.
+                None if binder.schema.awaits_vector(name) => Ok(Computation::Group(Vec::new())),
+                None => {
+                    refuse!("`limit.distinct` needs a vector, but `{}` is not one", excerpt(name))
+                }
+            },
             Self::Distance(name, vector) => {
                 let Some(attribute) = binder.schema.vector_for(name, vector)? else {
                     refuse!("`VectorDist` needs a vector, but `{}` is not one", excerpt(name));

@@ -115,6 +115,14 @@ pub const MAX_FULL_TEXT_SEARCH_BYTES: usize = 1024;
 pub const MAX_EMBEDDED_TEXTS: usize = 1024;
 /// The rows that a model reranks for one request.
 pub const MAX_RERANKED_ROWS: usize = 1000;
+/// The groups among which `order_by` chooses, all of which are in memory at once.
+pub const MAX_ORDERED_GROUPS: usize = 1_000_000;
+/// The rows that one query's `limit.distinct` looks at, each with its vector.
+pub const MAX_CANDIDATES: usize = MAX_QUERY_ROWS;
+/// The offset plus the limit under it. Each candidate may be compared with so many rows.
+pub const MAX_DISTINCT_ROWS: usize = 1000;
+/// The fewest candidates by default.
+pub const LEAST_CANDIDATES: usize = 100;
 /// The namespaces of one query across namespaces.
 pub const MAX_QUERIED_NAMESPACES: usize = 1000;
 /// Queries in one measurement of recall, each of which is an exact search.

@@ -6,6 +6,7 @@
 
 mod aggregate;
 mod binder;
+mod collapse;
 mod computed;
 mod declaration;
 pub(crate) mod derived;
@@ -17,6 +18,7 @@ mod joint;
 mod json;
 pub mod limits;
 mod literal;
+mod naming;
 mod new_attribute;
 mod overflow;
 mod pattern;
@@ -33,15 +35,17 @@ mod vector;
 mod write;
 
 pub use aggregate::{AggregateRequest, GroupKey, GroupRequest, PerGroup};
+pub use collapse::{Collapse, Collapsing, OWN_POINT};
 pub use computed::ComputeRequest;
 pub use declaration::{Declaration, DeclaredType, EmbedDeclaration};
 pub use embedding::{EMBED, EmbedTarget, Supplied, VectorSource};
 pub use expression::{Expression, Operand, SelectRequest};
 pub use joint::JointSchema;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
+pub use naming::NamespaceKeys;
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
-    Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,
+    Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery, Trim,
 };
 pub use row_text::{check_row_arrays, check_row_text};
 pub use score::ScoreRequest;

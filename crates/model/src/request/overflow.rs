@@ -1,6 +1,7 @@
 //! Refuses an answer in which a sum or a score has overflowed. Its numbers would be wrong, and so
 //! would the order of the rows that tie at the greatest float.
 
+use super::limits::MAX_ORDERED_GROUPS;
 use super::{Attributes, ComputeRequest, OutputRequest, QueryRequest, RankBy, Subquery, excerpt};
 use crate::{Aggregated, Answer, Computed, Error, Row, refuse};
 
@@ -18,14 +19,24 @@ impl QueryRequest {
         self.0.iter().take_while(|query| !query.is_probe).count()
     }
 
-    /// Checks its final `answers`, and drops those of its probes, and the groups before an offset. The sum of one
-    /// part may overflow though that of all does not.
+    /// Checks its final `answers`, and drops those of its probes, the groups before an offset, and the rows beyond
+    /// `max_dist`. The sum of one part may overflow though that of all does not.
     pub fn finish(&self, answers: &mut Vec<Answer>) -> Result<(), Error> {
         for (query, answer) in self.0.iter().zip(answers.iter_mut()) {
-            if let (OutputRequest::Aggregates(_, Some(page)), Answer::Groups { groups, .. }) =
+            if let (OutputRequest::Aggregates(_, Some(page)), Answer::Groups { groups, more }) =
                 (&query.output, &mut *answer)
             {
+                if *more && groups.is_empty() {
+                    refuse!(
+                        "`order_by` can choose among at most {MAX_ORDERED_GROUPS} groups: narrow the `filters`"
+                    );
+                }
                 groups.drain(..page.offset.min(groups.len()));
+            }
+            if let (Some(trim), Answer::Rows(rows)) = (&query.trim, &mut *answer)
+                && let Some(most) = trim.max_distance
+            {
+                rows.retain(|row| row.distance.is_some_and(|it| it.to_f64() <= most));
             }
             let is_infinite =
                 |it: &Aggregated| matches!(it, Aggregated::Float(it) if !it.is_finite());
@@ -55,7 +66,7 @@ fn probe_of(query: &Subquery) -> Option<Subquery> {
         after: None,
         computed: Vec::new(),
     })?;
-    Some(Subquery { output, is_fused: false, is_probe: true, ..query.clone() })
+    Some(Subquery { output, is_fused: false, is_probe: true, trim: None, ..query.clone() })
 }
 
 fn has_overflowed(output: &OutputRequest, row: &Row) -> bool {

@@ -6,8 +6,8 @@ use super::aggregate::bind_aggregates;
 use super::binder::{Binder, Purpose, filterable_field, find_field};
 use super::settling::check_same_metric;
 use super::{
-    AggregateRequest, ComputeRequest, Expression, GroupRequest, Literal, PerGroup, ScoreRequest,
-    VectorSource, excerpt,
+    AggregateRequest, Collapse, ComputeRequest, Expression, GroupRequest, Literal, PerGroup,
+    ScoreRequest, VectorSource, excerpt,
 };
 use crate::{
     ClusterShare, Cursor, Effort, Error, Field, Id, Metric, Output, Projection, Query, Ranking,
@@ -39,6 +39,17 @@ pub struct Subquery {
     pub is_probe: bool,
     /// Whether an attribute that the schema lacks is null in every row, and not an error.
     pub unknown_is_null: bool,
+    /// What is taken out of its rows once they are found, if anything.
+    pub trim: Option<Box<Trim>>,
+}
+
+/// See [`Subquery::trim`].
+#[derive(Clone, Debug)]
+pub struct Trim {
+    /// `max_dist`
+    pub max_distance: Option<f64>,
+    /// `limit.distinct`
+    pub collapse: Option<Collapse>,
 }
 
 /// An [`Output`] that names its attributes.
@@ -206,7 +217,7 @@ impl Subquery {
                 }
                 let mut projection = attributes.bind(schema)?;
                 for (name, request) in computed {
-                    if !matches!(request, ComputeRequest::Group(_)) {
+                    if !matches!(request, ComputeRequest::Group(_) | ComputeRequest::Point(_)) {
                         super::check_attribute_name(name)?;
                     }
                     check_computed_name(name, &projection, schema)?;

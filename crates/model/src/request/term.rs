@@ -17,6 +17,8 @@ pub enum TermRequest {
     Number(Literal),
     /// In the place of one that reads an attribute which the schema lacks.
     Null,
+    /// In the place of `$namespace`.
+    Text(Arc<str>),
     /// A function of one term.
     Unary(Unary, Box<TermRequest>),
     /// A function of two.
@@ -29,6 +31,7 @@ impl TermRequest {
         match self {
             Self::Attribute(name) => comparable_field(schema, name, false, verb).map(Term::Field),
             Self::Null => Ok(Term::Null),
+            Self::Text(text) => Ok(Term::Constant(Scalar::String(text.clone()))),
             Self::Number(number) => {
                 refuse!("cannot {verb} {number}: a number must stand beside an attribute")
             }

@@ -146,7 +146,7 @@ impl Known<'_> {
             TermRequest::Attribute(name) => self.lacks(name),
             TermRequest::Unary(_, operand) => self.is_null(operand),
             TermRequest::Binary(_, operands) => operands.iter().any(|it| self.is_null(it)),
-            TermRequest::Number(_) | TermRequest::Null => false,
+            TermRequest::Number(_) | TermRequest::Null | TermRequest::Text(_) => false,
         }
     }
 }

@@ -7,7 +7,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use freshet_model::request::QueryRequest;
-use freshet_model::{Error, Query, Schema, Selected};
+use freshet_model::{Error, Name, Query, Schema, Selected};
 use freshet_search::{Snapshot, check_text_is_indexed};
 use parking_lot::Mutex;
 
@@ -17,7 +17,7 @@ use crate::owner::tenure::Tenure;
 use crate::parts::divided::Divided;
 use crate::replica::subqueries::{fill_here, next_stage};
 use crate::replica::work::{Kept, Site};
-use crate::replica::{Freshness, Replica, bind};
+use crate::replica::{Freshness, Replica, bind, named};
 use crate::state::Live;
 use crate::task::{Found, Task};
 
@@ -26,6 +26,8 @@ pub struct Part {
     replica: Arc<Replica>,
     tenure: Weak<Tenure>,
     live: Live,
+    /// See [`QueryText::namespace`](crate::QueryText::namespace).
+    shown_name: Option<Name>,
     kept: Mutex<Kept>,
     /// Set if the namespace is spread, and so has parts of its own.
     divided: Option<Box<Divided>>,
@@ -48,6 +50,7 @@ impl Part {
             replica,
             tenure: Weak::new(),
             live,
+            shown_name: call.text.namespace.clone(),
             kept: Mutex::default(),
             divided,
             filled: OnceLock::new(),
@@ -77,6 +80,7 @@ impl Part {
         if own.size().rows == 0 {
             return Ok((Found::Nothing, 1.0));
         }
+        let request = &*named(context, request, self.shown_name.as_ref()).await?;
         let extend = |joint| own.with_schema(Arc::new(own.schema().extended_to(joint)));
         let snapshot = joint.map_or_else(|| own.clone(), extend);
         // Only the joint schema can tell that no namespace has an attribute.

@@ -19,9 +19,9 @@ use parking_lot::Mutex;
 
 use crate::context::Context;
 use crate::loader::{Loader, segment_ref};
-use crate::replica::bind;
 use crate::replica::subqueries::next_stage;
 use crate::replica::work::Site;
+use crate::replica::{bind, named};
 use crate::settings::audit_interval;
 use crate::spread::layout::{Layout, Placement};
 use crate::spread::messages::{CacheCall, Described, PartCall, PartReply, Report};
@@ -151,16 +151,18 @@ pub struct HeldPart {
     snapshot: Snapshot,
     task: Task,
     selected: Option<Arc<Selected>>,
+    shown_name: Option<Name>,
 }
 
 impl HeldPart {
     /// Fails with the reply to send.
     pub async fn open(context: &Context, call: PartCall) -> Result<Self, PartReply> {
         let PartCall { name, part: Described { version, delta }, task, text, .. } = call;
+        let (selected, shown_name) = (text.selected, text.namespace);
         let spread = context.spreads.get(&name).ok_or(PartReply::Failed)?;
         let known = |number| spread.received.lock().get(number).ok_or(PartReply::UnknownVersion);
         if let Ok(snapshot) = known(version) {
-            return Ok(Self { name, snapshot, task, selected: text.selected });
+            return Ok(Self { name, snapshot, task, selected, shown_name });
         }
         let (base, delta) = delta.ok_or(PartReply::UnknownVersion)?;
         let base = base.map(known).transpose()?;
@@ -177,7 +179,7 @@ impl HeldPart {
         }
         let snapshot = delta.apply(base.as_ref(), &opened).map_err(unavailable)?;
         spread.received.lock().insert(version, snapshot.clone());
-        Ok(Self { name, snapshot, task, selected: text.selected })
+        Ok(Self { name, snapshot, task, selected, shown_name })
     }
 
     /// Does the task for `request`, which is parsed from the call's text.
@@ -186,7 +188,8 @@ impl HeldPart {
         context: &Context,
         request: &QueryRequest,
     ) -> Result<(Found, f64), Error> {
-        let Self { name, snapshot, task, selected } = self;
+        let Self { name, snapshot, task, selected, shown_name } = self;
+        let request = &*named(context, request, shown_name.as_ref()).await?;
         // The replica has bound it, so a failure is only a difference between two builds.
         let mut queries = bind(context, request, snapshot).await.map_err(unavailable)?;
         if queries.iter().any(Query::has_subqueries) {

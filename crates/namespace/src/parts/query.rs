@@ -63,6 +63,7 @@ async fn answer_divided(
         cache_hit_ratio,
         stamps: Stamps::One(updated_at),
         lacking: Vec::new(),
+        notes: None,
     })
 }
 

@@ -37,7 +37,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
 pub(crate) use self::audit::consider_part;
-pub(crate) use self::planning::bind;
+pub(crate) use self::planning::{bind, named};
 pub use self::query::Freshness;
 pub(crate) use self::recall::measure_recall;
 use self::shared_scan::SharedScans;

@@ -1,11 +1,12 @@
 //! Binding and planning a query, and choosing its lane, without holding up an async thread.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use freshet_governor::{UNCHARGED_REQUEST_BYTES, within};
 use freshet_host::Lane;
 use freshet_model::request::QueryRequest;
-use freshet_model::{Error, Query};
+use freshet_model::{Error, Name, Query};
 use freshet_search::{Search, Snapshot};
 
 use crate::context::Context;
@@ -30,6 +31,19 @@ pub(crate) async fn bind(
     }
     let (request, schema) = (request.clone(), snapshot.schema().clone());
     Box::pin(context.host.compute(Lane::Query, move || request.bind(&schema))).await
+}
+
+/// `request` as it is for the part of a query across namespaces whose `$namespace` is `name`, if it speaks of that.
+pub(crate) async fn named<'a>(
+    context: &Context,
+    request: &'a QueryRequest,
+    name: Option<&Name>,
+) -> Result<Cow<'a, QueryRequest>, Error> {
+    let Some(name) = name.cloned() else { return Ok(Cow::Borrowed(request)) };
+    let mut request = request.clone();
+    // It may have patterns to compile.
+    let put = move || request.put_namespace(&name).map(|_| request);
+    Box::pin(context.host.compute(Lane::Query, put)).await.map(Cow::Owned)
 }
 
 /// Planning a very long filter where it is would hold up every task on that async thread.

@@ -98,6 +98,7 @@ impl Replica {
             cache_hit_ratio,
             stamps: Stamps::One(updated_at),
             lacking: Vec::new(),
+            notes: None,
         })
     }
 

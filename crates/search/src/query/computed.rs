@@ -30,7 +30,8 @@ impl Computing {
         let mut scorers = Vec::new();
         for (_, computation) in &projection.computed {
             wider.widen(computation.fields());
-            if let Computation::Distance(attribute, _) = computation {
+            if let Computation::Distance(attribute, _) | Computation::Point(attribute) = computation
+            {
                 wider.vectors.push(*attribute);
             }
             scorers.push(computation.score().map(|it| DocumentScorer::new(snapshot, it.clone())));
@@ -68,6 +69,11 @@ impl Computing {
                         )))
                     };
                     document.vectors.get(*attribute).map_or(Computed::Null, distance)
+                }
+                Computation::Point(attribute) => {
+                    let point = schema.vector(*attribute).zip(document.vectors.get(*attribute));
+                    point
+                        .map_or(Computed::Null, |(it, own)| Computed::Point(it.metric, own.clone()))
                 }
                 Computation::Group(fields) => {
                     hold(document_bytes + (fields.len() * size_of::<Scalar>()) as u64);

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use freshet_format::{ReadError, Round};
 use freshet_governor::{hold, release, spend};
-use freshet_model::{Aggregate, Field, Grouping, Schema};
+use freshet_model::{Aggregate, Field, Grouping, Schema, Term};
 
 use super::scope::SegmentScope;
 use super::total::Total;
@@ -27,6 +27,28 @@ pub(super) struct Facets {
     lowest: Counts,
 }
 
+/// The same where the value is a constant, and so all the rows are one run.
+pub(super) fn one_facet(grouping: &Grouping) -> Option<OwnedKey> {
+    match (&grouping.keys[..], &grouping.aggregates[..]) {
+        ([(_, Term::Constant(value))], [(_, Aggregate::Count)]) => Some(Key::of(value).to_owned()),
+        _ => None,
+    }
+}
+
+/// The totals of some values, each with its number of rows.
+pub(super) fn totals_of(
+    counts: impl IntoIterator<Item = (Option<OwnedKey>, u32)>,
+    more: bool,
+    schema: &Schema,
+) -> Totals {
+    let group = |(value, rows)| {
+        let mut total = Total::new(&Aggregate::Count, schema);
+        total.add_rows(rows);
+        (vec![value], vec![total])
+    };
+    Totals { groups: counts.into_iter().filter(|it| it.1 > 0).map(group).collect(), more }
+}
+
 /// Those of the lowest values.
 struct Counts {
     by_value: BTreeMap<Option<OwnedKey>, u32>,
@@ -36,7 +58,7 @@ struct Counts {
 
 impl Facets {
     /// `None` unless `grouping` only counts, by one field.
-    pub fn new(Grouping { keys, aggregates, limit }: &Grouping) -> Option<Self> {
+    pub fn new(Grouping { keys, aggregates, limit, .. }: &Grouping) -> Option<Self> {
         let ([(_, term)], [(_, Aggregate::Count)]) = (&keys[..], &aggregates[..]) else {
             return None;
         };
@@ -68,13 +90,7 @@ impl Facets {
 
     /// Once all has been read.
     pub fn into_totals(self, schema: &Schema) -> Totals {
-        let group = |(value, rows)| {
-            let mut total = Total::new(&Aggregate::Count, schema);
-            total.add_rows(rows);
-            (vec![value], vec![total])
-        };
-        let Counts { by_value, more, .. } = self.lowest;
-        Totals { groups: by_value.into_iter().map(group).collect(), more }
+        totals_of(self.lowest.by_value, self.lowest.more, schema)
     }
 }
 

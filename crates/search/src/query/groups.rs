@@ -10,13 +10,13 @@ use freshet_governor::{Helpers, hold, spend};
 use freshet_model::{Aggregate, Answer, Field, Grouping, Schema, Term};
 
 use super::cells::{Need, RowValues, SegmentCells};
-use super::facets::Facets;
+use super::facets::{Facets, one_facet, totals_of};
 use super::parallel;
 use super::scope::{Scope, SegmentScope, type_of_field};
 use super::total::Total;
-use super::totals::{Totals, answer_of};
+use super::totals::{Shape, Totals, answer_of};
 use crate::Snapshot;
-use crate::key::Key;
+use crate::key::{Key, OwnedKey};
 
 /// Roughly what it takes to find a row's group, and to apply one function of an expression.
 const GROUP_NANOS: u64 = 100;
@@ -31,6 +31,8 @@ pub(super) struct Groups {
 enum Gathered {
     Cells(SegmentCells),
     Facets(Box<Facets>),
+    /// The value that every row has, and how many match.
+    OneFacet(OwnedKey, u32),
 }
 
 impl Gathered {
@@ -38,6 +40,7 @@ impl Gathered {
         match self {
             Self::Cells(cells) => cells.read(scope),
             Self::Facets(facets) => facets.read(scope),
+            Self::OneFacet(_, rows) => scope.matches().map(|matches| *rows = matches.count()),
         }
     }
 }
@@ -50,6 +53,7 @@ impl Groups {
         needs.extend(read.map(|field| (field, Need::values_of(field, snapshot.schema()))));
         let segments = snapshot.live_segments().iter().map(|_| match Facets::new(&grouping) {
             Some(facets) => Gathered::Facets(facets.into()),
+            None if let Some(value) = one_facet(&grouping) => Gathered::OneFacet(value, 0),
             None => Gathered::Cells(SegmentCells::new(&needs)),
         });
         Self { segments: segments.collect(), grouping }
@@ -69,11 +73,11 @@ impl Groups {
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Answer, ReadError> {
         self.run_then(scope, reader, |table, others| {
-            let (Grouping { keys, aggregates, .. }, schema) = (table.grouping, table.schema);
+            let (shape, schema) = (Shape::of(table.grouping), table.schema);
             if others.is_empty() {
                 table.finish()
             } else {
-                table.merged_with(others).finish(keys, aggregates, schema)
+                table.merged_with(others).finish(shape, schema)
             }
         })
     }
@@ -104,6 +108,9 @@ impl Groups {
             match gathered {
                 Gathered::Cells(cells) => segments.push(cells),
                 Gathered::Facets(facets) => others.push(facets.into_totals(schema)),
+                Gathered::OneFacet(value, rows) => {
+                    others.push(totals_of([(Some(value), rows)], false, schema));
+                }
             }
         }
         let table_of = |segments| Table::of_segments(grouping, schema, segments);
@@ -130,12 +137,14 @@ impl Groups {
 
 /// The value of `term`, which is no array, in `row`.
 fn value_of<'a>(
-    term: &Term,
+    term: &'a Term,
     row: &impl RowValues<'a>,
     schema: &Schema,
 ) -> Result<Option<Key<'a>>, ReadError> {
-    if let Term::Field(field) = term {
-        return Ok(row.scalar(*field));
+    match term {
+        Term::Field(field) => return Ok(row.scalar(*field)),
+        Term::Constant(value) => return Ok(Some(Key::of(value))),
+        _ => {}
     }
     let read = |field: Field| -> Result<_, ReadError> {
         let typed = row.scalar(field).zip(type_of_field(schema, field));
@@ -248,6 +257,11 @@ impl<'a> Table<'a> {
                     _ => continue,
                 }
             }
+            // Without an order it keeps only those of the answer, which are charged when that is made.
+            if self.grouping.order.is_some() {
+                let fixed = Total::MOST_FIXED_BYTES * self.values.len() as u64;
+                hold(size_of_val(&*self.key) as u64 + fixed);
+            }
             let totals = self.grouping.aggregates.iter().map(|(_, it)| Total::new(it, self.schema));
             add_to_all(self.groups.entry(self.key.clone()).or_insert(totals.collect()));
         }
@@ -255,7 +269,7 @@ impl<'a> Table<'a> {
 
     fn finish(self) -> Result<Answer, Damaged> {
         let groups = self.groups.iter().map(|(key, totals)| (key.iter().copied(), totals));
-        answer_of(&self.grouping.keys, &self.grouping.aggregates, self.schema, groups, self.more)
+        answer_of(Shape::of(self.grouping), self.schema, groups, self.more)
     }
 
     fn merged_with(self, others: Vec<Totals>) -> Totals {

@@ -141,7 +141,7 @@ impl Search {
         let mut filter = query.filter;
         let work = match query.output {
             Output::Aggregates(aggregates) if aggregates.iter().any(|it| it.1.has_expression()) => {
-                let all = Grouping { keys: Vec::new(), aggregates, limit: 1 };
+                let all = Grouping { keys: Vec::new(), aggregates, limit: 1, order: None };
                 Work::Groups(Box::new(Groups::new(all, &snapshot)))
             }
             Output::Aggregates(aggregates) => {

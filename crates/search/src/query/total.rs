@@ -50,6 +50,9 @@ fn any_aggregate() -> Aggregate {
 }
 
 impl Total {
+    /// The most that one takes beside what its values are charged.
+    pub const MOST_FIXED_BYTES: u64 = size_of::<Self>() as u64 + FIRST_NODE_BYTES;
+
     pub fn new(aggregate: &Aggregate, schema: &Schema) -> Self {
         Self {
             aggregate: aggregate.clone(),

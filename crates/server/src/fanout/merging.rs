@@ -7,7 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_cluster::{Incarnation, Wire};
 use freshet_governor::Reservation;
-use freshet_model::request::{AggregateRequest, JointSchema, OutputRequest, QueryRequest};
+use freshet_model::request::{
+    AggregateRequest, JointSchema, NamespaceKeys, OutputRequest, QueryRequest,
+};
 use freshet_model::{
     Aggregated, Answer, Computed, Error, Id, NAMESPACE, Name, Query, QueryOutcome, Row, ScalarType,
     Schema, Size, Stamps,
@@ -16,6 +18,7 @@ use freshet_namespace::{Found, Task};
 use freshet_search::{Hit, Merged, Partial, Statistics};
 
 use super::narrowing::narrowed;
+use super::run::Plan;
 use crate::step::{Done, Handle, Opened, OwnSchema, Step};
 
 /// Decoded, a byte of a schema or of a partial answer may come to this many.
@@ -24,6 +27,8 @@ const RESIDENT_PER_BYTE: u64 = 8;
 pub(super) struct Merging {
     request: Arc<QueryRequest>,
     names: Vec<Name>,
+    /// One for each query, if any speaks of `$namespace`.
+    namespace_keys: Option<Vec<NamespaceKeys>>,
     memory: Arc<Reservation>,
     /// Those that exist, by number.
     parts: BTreeMap<usize, Part>,
@@ -54,11 +59,13 @@ struct Part {
 }
 
 impl Merging {
-    pub fn new(request: Arc<QueryRequest>, names: Vec<Name>, memory: Arc<Reservation>) -> Self {
+    pub fn new(plan: &Plan, memory: Arc<Reservation>) -> Self {
+        let (request, names) = (plan.request.clone(), plan.shown_names.clone());
         Self {
             partials: request.0.iter().map(|_| Partial::default()).collect(),
             request,
             names,
+            namespace_keys: plan.namespace_keys.clone(),
             memory,
             parts: BTreeMap::new(),
             schemas: BTreeMap::new(),
@@ -98,7 +105,8 @@ impl Merging {
     pub fn step(&self, run: u64, number: usize, task: Task) -> Step {
         let part = self.parts.get(&number);
         let joint = self.joint.clone().filter(|_| part.is_some_and(|it| it.needs_schema));
-        Step { run, handle: part.map(|it| it.handle), joint, task, skips_hold: false }
+        let namespace = self.namespace_keys.as_ref().map(|_| self.names[number].clone());
+        Step { run, handle: part.map(|it| it.handle), joint, task, skips_hold: false, namespace }
     }
 
     /// Takes in the `body` of a reply from the part with that `number`.
@@ -125,7 +133,11 @@ impl Merging {
                 part.is_counted = true;
                 self.statistics.merge(&statistics);
             }
-            Found::Partials(partials) if partials.len() == queries.len() => {
+            Found::Partials(mut partials) if partials.len() == queries.len() => {
+                for (partial, keys) in partials.iter_mut().zip(self.namespace_keys.iter().flatten())
+                {
+                    partial.add_namespace(&self.names[number], *keys);
+                }
                 for ((ours, theirs), query) in self.partials.iter_mut().zip(partials).zip(queries) {
                     ours.merge(theirs, query, schema);
                 }
@@ -244,7 +256,7 @@ impl Merging {
         let lacks = |part: &Part| queries.iter().any(|it| !it.can_rank(&schema, &part.schema));
         let lacking = self.parts.iter().filter(|(_, part)| lacks(part));
         let lacking = lacking.map(|(number, _)| self.names[*number].clone()).collect();
-        Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, stamps, lacking })
+        Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, stamps, lacking, notes: None })
     }
 }
 
@@ -273,6 +285,7 @@ pub(super) fn outcome_of_nothing(request: &QueryRequest) -> QueryOutcome {
         cache_hit_ratio: 1.0,
         stamps: Stamps::Each(Vec::new()),
         lacking: Vec::new(),
+        notes: None,
     }
 }
 

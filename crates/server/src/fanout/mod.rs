@@ -71,7 +71,11 @@ async fn answer(
     let (QueryAcross { namespaces, ignore_missing, mut cursors, query }, _) =
         owner.parse(&request, api::parse_query_across).await?;
     let template = Request { body: query.into(), gzipped: false, accepts_gzip: false, ..request };
-    let ((request, options), parsed) = owner.parse(&template, api::parse_query).await?;
+    let parse = |body: &[u8]| {
+        let (mut request, options) = api::parse_query(body)?;
+        Ok((request.put_namespace(&placeholder())?, request, options))
+    };
+    let ((namespace_keys, request, options), parsed) = owner.parse(&template, parse).await?;
     // A probe has none.
     cursors.resize(request.0.len(), None);
     cursors.iter_mut().flatten().for_each(|name| *name = grant.resolve(name));
@@ -88,6 +92,7 @@ async fn answer(
     let plan = Plan {
         template,
         request: Arc::new(request),
+        namespace_keys,
         shown_names: names.iter().map(|name| grant.show(name)).collect(),
         names,
         cursors,
@@ -128,6 +133,11 @@ async fn answer(
         (None, _) => merging::outcome_of_nothing(&plan.request),
     };
     plan.request.finish(&mut outcome.answers)?;
+    if let Some(collapsing) = plan.request.collapsing() {
+        let memory = memory.clone();
+        let collapse = move || memory.cover(|| collapsing.apply(outcome));
+        outcome = host.compute(Lane::Query, collapse).await.map_err(Error::from)?;
+    }
 
     let stages = *plan.stages.lock();
     let id_labels = plan.template.lists_ids.then(|| IdLabels::of(&plan.request));

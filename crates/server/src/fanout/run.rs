@@ -8,7 +8,7 @@ use bytes::Bytes;
 use freshet_cluster::{Ack, Incarnation, Role, Wire};
 use freshet_governor::{Reservation, Stages};
 use freshet_host::Lane;
-use freshet_model::request::QueryRequest;
+use freshet_model::request::{NamespaceKeys, QueryRequest};
 use freshet_model::{Error, Name, QueryOutcome};
 use freshet_namespace::Task;
 use freshet_search::Seat;
@@ -48,7 +48,10 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Plan {
     /// The request for a first step, but for its name and that step.
     pub template: Request,
+    /// With any name for `$namespace`, since that changes nothing of how answers are merged.
     pub request: Arc<QueryRequest>,
+    /// One for each query, if any speaks of that.
+    pub namespace_keys: Option<Vec<NamespaceKeys>>,
     /// In ascending order. A part's number is its place here.
     pub names: Vec<Name>,
     /// What the reply calls each.
@@ -109,13 +112,12 @@ impl<'a> Run<'a> {
 
     /// `None` if none of the namespaces exists.
     pub async fn answer(mut self) -> Result<Option<QueryOutcome>, Setback> {
-        let Plan { request, names, shown_names, template, .. } = self.plan;
+        let Plan { names, template, .. } = self.plan;
         let (Router { owner, fanout_turns, .. }, width) =
             (self.router, self.width(template.body.len()));
         let turn = fanout_turns.take(&owner.host, template.tenant, width).await;
         *self.turn.get_mut() = turn.map_err(|refusal| Setback::Refused(refusal.into()))?;
-        let merging =
-            Box::new(Merging::new(request.clone(), shown_names.clone(), self.memory.clone()));
+        let merging = Box::new(Merging::new(self.plan, self.memory.clone()));
 
         let first = |part| (part, Task::CountOrSearch(self.seats(part)));
         let merging = self.take_steps(merging, (0..names.len()).map(first).collect()).await?;

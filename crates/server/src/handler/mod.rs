@@ -236,12 +236,16 @@ impl Owner {
         } else {
             self.namespaces.query(call, query).await?
         };
+        query.finish(&mut outcome.answers)?;
+        if let Some(collapsing) = query.collapsing() {
+            outcome =
+                apart(|| self.host.compute(Lane::Query, move || collapsing.apply(outcome))).await;
+        }
         let (now, id_labels) =
             (self.host.now(), work.request.lists_ids.then(|| IdLabels::of(query)));
         let (execution, stages) = (now - work.began, account.stages(now));
         let form =
             (*options, api::Timing { execution, total: work.attempt.waited + execution, stages });
-        query.finish(&mut outcome.answers)?;
         if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) {
             let (body, facts) = Facts::render_query(&outcome, form, id_labels);
             return Ok(Reply { facts, ..Reply::ok(body) });

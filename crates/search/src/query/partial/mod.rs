@@ -15,16 +15,17 @@ mod search;
 mod statistics;
 
 use freshet_format::{Damaged, packed};
-use freshet_model::{Answer, Id, Output, Query, Schema};
+use freshet_model::request::NamespaceKeys;
+use freshet_model::{Answer, Id, Name, Output, Query, Scalar, Schema};
 use freshet_vector::Bound;
 use serde::{Deserialize, Serialize};
 
 pub use self::hits::Hit;
-use self::hits::Hits;
+use self::hits::{Hits, SortKey};
 pub use self::proximity::Proximity;
 pub use self::search::{PartSearch, Seat, Shortlist};
 pub use self::statistics::{Counting, Statistics};
-use super::totals::Totals;
+use super::totals::{Shape, Totals};
 
 /// The answer to one query over some of the parts. The default is that over none.
 #[derive(Default, Serialize, Deserialize)]
@@ -66,6 +67,17 @@ impl Partial {
         }
     }
 
+    /// Adds the `name` of its namespace to these `keys` of its hits, before it is merged with others.
+    pub fn add_namespace(&mut self, name: &Name, keys: NamespaceKeys) {
+        let name = Some(Scalar::String(name.as_str().into()));
+        for hit in &mut self.hits.0 {
+            if let Some((place, descending)) = keys.sort_key {
+                hit.keys.insert(place.min(hit.keys.len()), SortKey::new(name.clone(), descending));
+            }
+            hit.group.extend(keys.is_grouped.then(|| name.clone()));
+        }
+    }
+
     /// Makes it the answer of one part, which has this `number` among others. For each position that a
     /// hit now has, it gives the part that the hit came from, and its id.
     pub fn renumber(&mut self, number: u32) -> Vec<(u32, Id)> {
@@ -78,14 +90,14 @@ impl Partial {
 
     /// Ends the merging.
     pub fn finish(self, query: &Query, schema: &Schema) -> Result<Merged, Damaged> {
-        let (keys, aggregates) = match &query.output {
+        let shape = match &query.output {
             Output::Rows { offset, limit, .. } => {
                 return Ok(Merged::Hits(self.hits.into_page(*offset, *limit)));
             }
-            Output::Aggregates(aggregates) => (&[][..], aggregates),
-            Output::Groups(grouping) => (&grouping.keys[..], &grouping.aggregates),
+            Output::Aggregates(aggregates) => Shape { keys: &[], aggregates, order: None },
+            Output::Groups(grouping) => Shape::of(grouping),
         };
-        self.totals.finish(keys, aggregates, schema).map(Merged::Answer)
+        self.totals.finish(shape, schema).map(Merged::Answer)
     }
 
     /// Roughly the memory that it takes.

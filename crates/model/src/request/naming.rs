@@ -1,0 +1,159 @@
+//! `$namespace` as an attribute, in a query across namespaces.
+//!
+//! It has one value in all the rows of a namespace. So each namespace is asked the query with that value put in, and
+//! no search knows of it. A constant sorts and divides nothing, so whoever merges the rows adds it to their keys.
+
+use std::sync::Arc;
+
+use super::binder::{Binder, Purpose};
+use super::{
+    AggregateRequest, Attributes, ComputeRequest, Expression, GroupKey, Operand, OutputRequest,
+    QueryRequest, RankBy, ScoreRequest, Subquery, TermRequest,
+};
+use crate::{
+    Attribute, AttributeId, Document, Error, Id, NAMESPACE, Name, Scalar, ScalarType, Schema,
+    Value, ValueType, Vectors,
+};
+
+/// Where a row's namespace counts among the keys by which one query's rows are merged.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NamespaceKeys {
+    /// Its place among the sort keys, and whether it descends.
+    pub sort_key: Option<(usize, bool)>,
+    /// Whether `limit.per` has it.
+    pub is_grouped: bool,
+}
+
+impl QueryRequest {
+    /// Makes it the request for the namespace `name`. If it spoke of `$namespace` at all, this gives each query's keys.
+    pub fn put_namespace(&mut self, name: &Name) -> Result<Option<Vec<NamespaceKeys>>, Error> {
+        let text = ValueType { element: ScalarType::String, array: false };
+        let attribute = Attribute { regex: true, fuzzy: true, ..Attribute::new(NAMESPACE, text) };
+        let schema = Schema::new(ScalarType::Uint, Vec::new(), vec![attribute]);
+        // As in binding, probes only repeat the others' patterns.
+        let [own, of_probes] = [(); 2].map(|()| Binder::new(&schema, Purpose::Query));
+        let mut naming = Naming { name: name.as_str().into(), binder: &own, is_used: false };
+        let mut keys = Vec::new();
+        for query in &mut self.0 {
+            naming.binder = if query.is_probe { &of_probes } else { &own };
+            keys.push(naming.query(query)?);
+        }
+        Ok(naming.is_used.then_some(keys))
+    }
+}
+
+struct Naming<'a> {
+    name: Arc<str>,
+    /// Its schema has only `$namespace`.
+    binder: &'a Binder<'a>,
+    is_used: bool,
+}
+
+impl Naming<'_> {
+    fn meets(&mut self, attribute: &str) -> bool {
+        self.is_used |= attribute == NAMESPACE;
+        attribute == NAMESPACE
+    }
+
+    /// Takes it out of `names`, and says whether it was there.
+    fn remove(&mut self, names: &mut Vec<String>) -> bool {
+        names.extract_if(.., |name| self.meets(name)).count() > 0
+    }
+
+    fn query(&mut self, query: &mut Subquery) -> Result<NamespaceKeys, Error> {
+        query.filter.iter_mut().try_for_each(|filter| self.filter(filter))?;
+        match &mut query.output {
+            OutputRequest::Rows { rank_by, attributes, per, computed, .. } => {
+                // Every row shows it anyway.
+                if let Attributes::Only(names) = attributes {
+                    self.remove(names);
+                }
+                computed.iter_mut().try_for_each(|(_, request)| self.computation(request))?;
+                let is_grouped = per.as_mut().is_some_and(|it| self.remove(&mut it.attributes));
+                Ok(NamespaceKeys { sort_key: self.ranking(rank_by)?, is_grouped })
+            }
+            OutputRequest::Aggregates(aggregates, groups) => {
+                aggregates.iter_mut().for_each(|(_, aggregate)| self.aggregate(aggregate));
+                for (_, key) in groups.iter_mut().flat_map(|groups| &mut groups.keys) {
+                    if let GroupKey::Value(term) = key {
+                        self.term(term);
+                    }
+                }
+                Ok(NamespaceKeys::default())
+            }
+        }
+    }
+
+    fn filter(&mut self, filter: &mut Expression) -> Result<(), Error> {
+        match filter {
+            Expression::And(parts) | Expression::Or(parts) => {
+                return parts.iter_mut().try_for_each(|part| self.filter(part));
+            }
+            Expression::Not(inner) => return self.binder.negated(|| self.filter(inner)),
+            Expression::Compare(_, _, Operand::Select(it)) => return self.filter(&mut it.filter),
+            Expression::Compare(name, ..) | Expression::Pattern(name, _) if self.meets(name) => {}
+            _ => return Ok(()),
+        }
+        let attributes = vec![(AttributeId(0), Value::Scalar(Scalar::String(self.name.clone())))];
+        let row = Document { id: Id(Scalar::Uint(0)), vectors: Vectors::NONE, attributes };
+        let passes = filter.bind(self.binder)?.matches(&row);
+        *filter = if passes { Expression::And(Vec::new()) } else { Expression::Or(Vec::new()) };
+        Ok(())
+    }
+
+    fn ranking(&mut self, rank_by: &mut RankBy) -> Result<Option<(usize, bool)>, Error> {
+        let (place, mut keys) = match rank_by {
+            RankBy::Field { name, descending } if self.meets(name) => {
+                ((0, *descending), Vec::new())
+            }
+            RankBy::Fields(keys) => match keys.iter().position(|(name, _)| self.meets(name)) {
+                Some(place) => ((place, keys[place].1), std::mem::take(keys)),
+                None => return Ok(None),
+            },
+            RankBy::Score(score) => return self.score(score).map(|()| None),
+            _ => return Ok(None),
+        };
+        keys.retain(|(name, _)| name != NAMESPACE);
+        *rank_by = match keys.is_empty() {
+            true => RankBy::Field { name: "id".into(), descending: false },
+            false => RankBy::Fields(keys),
+        };
+        Ok(Some(place))
+    }
+
+    fn score(&mut self, score: &mut ScoreRequest) -> Result<(), Error> {
+        match score {
+            ScoreRequest::Filter(filter) => self.filter(filter),
+            ScoreRequest::Sum(parts) | ScoreRequest::Max(parts) => {
+                parts.iter_mut().try_for_each(|part| self.score(part))
+            }
+            ScoreRequest::Product(_, part) | ScoreRequest::Curve(_, part) => self.score(part),
+            _ => Ok(()),
+        }
+    }
+
+    fn computation(&mut self, request: &mut ComputeRequest) -> Result<(), Error> {
+        match request {
+            ComputeRequest::Score(score) => return self.score(score),
+            ComputeRequest::Group(per) => _ = self.remove(&mut per.attributes),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn aggregate(&mut self, aggregate: &mut AggregateRequest) {
+        use AggregateRequest::{Count, CountDistinct, Distinct, Max, Min, Present};
+        match aggregate {
+            Present(name) if self.meets(name) => *aggregate = Count,
+            Min(term) | Max(term) | Distinct(term) | CountDistinct(term) => self.term(term),
+            _ => {}
+        }
+    }
+
+    /// No function takes a string.
+    fn term(&mut self, term: &mut TermRequest) {
+        if matches!(term, TermRequest::Attribute(name) if self.meets(name)) {
+            *term = TermRequest::Text(self.name.clone());
+        }
+    }
+}
