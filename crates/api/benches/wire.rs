@@ -83,6 +83,7 @@ fn run(dimensions: usize, encode: Encode) -> Result<(), Box<dyn std::error::Erro
         cache_hit_ratio: 1.0,
         stamps: freshet_model::Stamps::One(0),
         lacking: Vec::new(),
+        notes: None,
     };
     let reply = || render_query(&outcome, ReplyOptions::default(), Timing::default());
     time("reply of 10 rows, 3 attributes: render", reply);

@@ -71,6 +71,7 @@ impl Namespace {
             cache_hit_ratio: 1.0,
             stamps: freshet_model::Stamps::One(1500),
             lacking: Vec::new(),
+            notes: None,
         }
     }
 

@@ -66,7 +66,7 @@ pub fn query(generator: &mut Generator) -> Query {
         let (aggregates, limit) = (aggregates(generator), generator.pick(&[0, 1, 5, 10_000]));
         query.output = match limit {
             0 => Output::Aggregates(aggregates),
-            _ => Output::Groups(Grouping { keys, aggregates, limit }),
+            _ => Output::Groups(Grouping { keys, aggregates, limit, order: None }),
         };
         return query;
     };

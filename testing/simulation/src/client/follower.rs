@@ -72,7 +72,7 @@ async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16
         held_bytes: 0,
         ticket: None,
         presence: None,
-        text: QueryText { body: body.to_string().into(), gzipped: false, selected: None },
+        text: QueryText { body: body.to_string().into(), ..QueryText::default() },
     };
     let (status, reply) = match node.namespaces().query_follower(&call, &request).await {
         Ok(outcome) => {
