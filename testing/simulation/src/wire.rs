@@ -10,8 +10,8 @@ use http::{Method, Request};
 use serde_json::{Value, json};
 
 use crate::reference::{
-    Answer, Batch, Operation, Options, Query, Related, Relevance, Row, Shape, Shaped, Space,
-    TextSearch, TokenFilter, Vector, distance, half_weights, page, text,
+    Answer, Batch, MAX_DIST, MIN_DIST, Operation, Options, Query, Related, Relevance, Row, Shape,
+    Shaped, Space, TextSearch, TokenFilter, Vector, distance, half_weights, page, text,
 };
 
 /// Begins every row's mark, by which the row can be found in the bucket's raw bytes.
@@ -283,6 +283,20 @@ fn shaped_body(shaped: &Shaped) -> Value {
         Shaped::Groups => {
             json!({"aggregate_by": {"n": ["Count"], "last": ["Max", "id"]}, "group_by": ["score"]})
         }
+        Shaped::Largest(limit) => {
+            let mut body = shaped_body(&Shaped::Groups);
+            (body["order_by"], body["limit"]) = (json!(["n", "desc"]), limit.into());
+            body
+        }
+        Shaped::Different { to, limit } => {
+            let rank_by = json!(["vector", "kNN", coordinates(Space::First, to)]);
+            let distinct =
+                json!({"vector": "vector", "min_dist": MIN_DIST, "candidates": ROW_LIMIT});
+            let limit = json!({"total": limit, "distinct": distinct});
+            with_rows(
+                json!({"rank_by": rank_by, "limit": limit, "max_dist": MAX_DIST, "profile": true}),
+            )
+        }
         Shaped::Highlights(word) => {
             let rank_by = json!(["$fragment", "BM25", word]);
             let options =
@@ -397,7 +411,7 @@ fn parse_ranking(query: &Query, reply: &Value) -> Option<Answer> {
 }
 
 fn parse_shaped(query: &Query, shaped: &Shaped, reply: &Value) -> Option<Answer> {
-    if *shaped == Shaped::Groups {
+    if matches!(shaped, Shaped::Groups | Shaped::Largest(_)) {
         let group =
             |it: &Value| Some([it["score"].as_u64()?, it["n"].as_u64()?, it["last"].as_u64()?]);
         let groups = reply["aggregation_groups"].as_array()?.iter().map(group);
@@ -433,6 +447,9 @@ fn parse_row(query: &Query, value: &Value) -> Option<(u64, Row)> {
     match *query {
         Query::Nearest { space, to, .. } => {
             expected["$dist"] = (distance(to, space.vector(born, id)) as f64).into();
+        }
+        Query::Shaped(Shaped::Different { to, .. }) => {
+            expected["$dist"] = (distance(to, Space::First.vector(born, id)) as f64).into();
         }
         // It depends on every other row, so the checker judges it.
         Query::Keywords { .. } | Query::Shaped(Shaped::Hybrid { .. }) => {

@@ -75,7 +75,11 @@ async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16
         text: QueryText { body: body.to_string().into(), ..QueryText::default() },
     };
     let (status, reply) = match node.namespaces().query_follower(&call, &request).await {
-        Ok(outcome) => {
+        Ok(mut outcome) => {
+            request.finish(&mut outcome.answers).expect("nothing overflows");
+            if let Some(collapsing) = request.collapsing() {
+                outcome = collapsing.apply(outcome, host.stopwatch());
+            }
             let timing = api::Timing::default();
             (200, api::render_query(&outcome, options, timing))
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use self::metadata::{Related, half_weights, page};
-pub use self::shaping::Shaped;
+pub use self::shaping::{MAX_DIST, MIN_DIST, Shaped};
 pub use self::text::{Relevance, TextSearch, TokenFilter, TokenRule, WORDS, text};
 
 /// Vectors have small whole coordinates, so every distance is exact and ties are common.
@@ -371,7 +371,9 @@ impl Query {
             Self::Nearest { space, below, .. } => *space == Space::Second || below.is_some(),
             Self::Keywords { below, .. } => below.is_some(),
             Self::Count(_)
-            | Self::Shaped(Shaped::Glob(_) | Shaped::Sorted { .. } | Shaped::Groups) => true,
+            | Self::Shaped(
+                Shaped::Glob(_) | Shaped::Sorted { .. } | Shaped::Groups | Shaped::Largest(_),
+            ) => true,
             _ => false,
         }
     }

@@ -6,6 +6,10 @@ use std::collections::BTreeMap;
 use super::{Answer, Contents, Row, Space, TextSearch, Vector, distance, text};
 
 const RANK_CONSTANT: f64 = 60.0;
+/// See [`Shaped::Different`]. Two vectors are about 170 apart.
+pub const MAX_DIST: i64 = 200;
+/// Likewise. Rows that are just so far apart are different.
+pub const MIN_DIST: i64 = 80;
 
 /// A query from beyond the core of the API.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +25,11 @@ pub enum Shaped {
     Sorted { limit: usize, per_score: Option<usize> },
     /// Each score, with its count of rows and their highest id.
     Groups,
+    /// The first so many of those, by descending count.
+    Largest(usize),
+    /// The `limit` rows nearest to `to` and within [`MAX_DIST`], without any within [`MIN_DIST`] of a nearer one.
+    #[allow(missing_docs, reason = "described above")]
+    Different { to: Vector, limit: usize },
     /// The rows that have this word, each with the words of its text that are highlighted for it.
     Highlights(&'static str),
     /// The `limit` rows nearest to `to`, fused with the `limit` that BM25 ranks best for `word`.
@@ -43,14 +52,20 @@ impl Shaped {
                 let kept = groups.flat_map(|group| group.iter().take(per_score.unwrap_or(*limit)));
                 Answer::Rows(kept.copied().take(*limit).collect())
             }
-            (Self::Groups, _) => {
+            (Self::Groups | Self::Largest(_), _) => {
                 let mut groups = BTreeMap::<u64, [u64; 3]>::new();
                 for (id, Row { score, .. }) in rows() {
                     let [_, count, highest] = groups.entry(score).or_insert([score, 0, 0]);
                     (*count, *highest) = (*count + 1, id);
                 }
-                Answer::Groups(groups.into_values().collect())
+                let mut groups = Vec::from_iter(groups.into_values());
+                if let Self::Largest(limit) = self {
+                    groups.sort_by_key(|[_, count, _]| Reverse(*count));
+                    groups.truncate(*limit);
+                }
+                Answer::Groups(groups)
             }
+            (Self::Different { to, limit }, _) => different(rows().collect(), *to, *limit),
             (_, None) => Answer::Disallowed,
             (Self::Regex(word), _) => passing(&|row| text_of(row).starts_with(word)),
             (Self::Fuzzy, _) => passing(&|row| text_of(row).contains("ort w")),
@@ -64,6 +79,19 @@ impl Shaped {
             }
         }
     }
+}
+
+fn different(mut rows: Vec<(u64, Row)>, to: Vector, limit: usize) -> Answer {
+    let vector = |(id, row): &(u64, Row)| Space::First.vector(row.born, *id);
+    rows.sort_by_key(|row| distance(to, vector(row)));
+    let mut kept = Vec::new();
+    for row in rows.into_iter().filter(|row| distance(to, vector(row)) <= MAX_DIST) {
+        let is_apart = |better| distance(vector(better), vector(&row)) >= MIN_DIST;
+        if kept.len() < limit && kept.iter().all(is_apart) {
+            kept.push(row);
+        }
+    }
+    Answer::Rows(kept)
 }
 
 fn fuse(contents: &Contents, search: TextSearch, to: Vector, word: &str, limit: usize) -> Answer {

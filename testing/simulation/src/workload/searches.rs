@@ -76,8 +76,10 @@ impl Workload {
             0 => Shaped::Glob(dice.within(0..=9)),
             1 => Shaped::Regex(dice.pick(&["law", "court", "fact"])),
             2 => Shaped::Fuzzy,
-            3 | 4 => Shaped::Sorted { limit, per_score: dice.pick(&[None, Some(1), Some(2)]) },
+            3 => Shaped::Sorted { limit, per_score: dice.pick(&[None, Some(1), Some(2)]) },
+            4 => Shaped::Largest(limit),
             5 => Shaped::Groups,
+            7 => Shaped::Different { to: Space::First.vector(dice.within(0..=999), 0), limit },
             6 => Shaped::Highlights(word),
             _ => Shaped::Hybrid { to: Space::First.vector(dice.within(0..=999), 0), word, limit },
         }
