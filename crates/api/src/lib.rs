@@ -14,6 +14,7 @@ mod fields;
 mod filter;
 mod fusion;
 mod json;
+mod like;
 mod limit;
 mod list;
 mod metadata;
@@ -41,7 +42,7 @@ pub use freshet_model::request::unsupported;
 pub use fusion::Fusion;
 pub use list::{Include, ListRequest, parse_include, parse_list, render_list, render_overviews};
 pub use metadata::parse_metadata_update;
-pub use model_query::{ModelQuery, ModelUsage, TextToEmbed};
+pub use model_query::{Examples, ModelQuery, ModelUsage, TextToEmbed};
 pub use openapi::openapi;
 pub use purge::{
     PrefixHolder, parse_purge_settings, render_backups, render_prefixes, render_purge,

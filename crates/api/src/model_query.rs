@@ -1,6 +1,6 @@
 //! A query that needs models, as the node that has its client sees it.
 //!
-//! That node puts vectors in the place of the texts, and asks for the rows that are to be reranked. So
+//! That node puts vectors in the place of texts and examples, and asks for the rows that are to be reranked. So
 //! followers, holders of segments and the parts of a query across namespaces all get an ordinary query.
 
 use std::time::Duration;
@@ -8,15 +8,16 @@ use std::time::Duration;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use freshet_model::request::limits::{MAX_QUERY_TEXT_CHARS, MAX_SUBQUERIES};
-use freshet_model::request::{EMBED, EmbedTarget};
-use freshet_model::{Error, Vector, refuse};
+use freshet_model::request::{EMBED, EmbedTarget, excerpt};
+use freshet_model::{Error, Vector, VectorAttribute, embeddings_of, refuse};
 use serde_json::json;
 use serde_json::value::RawValue;
 use zerocopy::IntoBytes;
 
-use crate::embed::{Embed, MADE_VECTOR, is_embed};
+use crate::embed::{Embed, MADE_VECTOR, Options, is_embed};
 use crate::fields::{Fields, raw_json, with_changed};
-use crate::json::{Elements, as_text, parse_part};
+use crate::json::{Elements, as_text, is_object, parse_part};
+use crate::like::{Like, Source};
 use crate::rerank::Reranking;
 
 /// The body of a query of any kind, taken apart.
@@ -26,11 +27,16 @@ pub struct ModelQuery {
     queries: Option<Vec<Fields>>,
     /// What each `Embed` asks for.
     pub texts: Vec<TextToEmbed>,
+    /// Each `like`.
+    pub examples: Vec<Examples>,
     /// What `rerank_by` asks for, if it names a model.
     pub reranking: Option<Reranking>,
 }
 
-/// One `[attribute, method, ["Embed", text, {"model": model}]]`.
+/// Where a vector is awaited: the number of its query, and the field and the method there.
+type Place = (usize, &'static str, &'static str);
+
+/// One `["Embed", text, {"model": model}]`.
 #[derive(Clone, Debug)]
 pub struct TextToEmbed {
     /// A text or a vector.
@@ -39,9 +45,20 @@ pub struct TextToEmbed {
     pub text: String,
     /// The model, if the client named one.
     pub model: Option<String>,
-    method: String,
-    /// The number of its query, and the field there.
-    place: (usize, &'static str),
+    place: Place,
+    /// Its number among the examples there, if it is one.
+    example: Option<usize>,
+}
+
+/// One `[attribute, method, {"like": ...}]`.
+#[derive(Clone, Debug)]
+pub struct Examples {
+    /// A text or a vector.
+    attribute: String,
+    like: Like,
+    place: Place,
+    /// The model that the schema chose for its texts.
+    made_by: Option<String>,
 }
 
 impl ModelQuery {
@@ -53,27 +70,98 @@ impl ModelQuery {
             all.iter().map(|raw| Fields::parse("queries", raw)).collect::<Result<Vec<_>, _>>()
         };
         let mut queries = listed.map(parse).transpose()?;
+        let is_one_list = outer.get::<&RawValue>("rerank_by")?.is_some();
         let reranking = Reranking::take_from(&mut outer, queries.as_deref_mut())?;
-        let mut texts = Vec::new();
-        for (number, query) in
-            queries.as_deref().unwrap_or(std::slice::from_ref(&outer)).iter().enumerate()
-        {
-            for field in ["rank_by", "order_by"] {
-                texts.extend(TextToEmbed::find(query, (number, field))?);
-            }
+        let mut parsed =
+            Self { outer, queries, texts: Vec::new(), examples: Vec::new(), reranking };
+        for number in 0..parsed.queries_mut().len() {
+            parsed.find_awaited(number, "rank_by")?;
+            parsed.find_awaited(number, "order_by")?;
         }
-        Ok(Self { outer, queries, texts, reranking })
+        if parsed.texts.iter().any(|it| it.text.chars().count() > MAX_QUERY_TEXT_CHARS) {
+            refuse!("the text of `Embed` may have at most {MAX_QUERY_TEXT_CHARS} characters");
+        }
+        parsed.leave_examples_out(is_one_list)?;
+        Ok(parsed)
     }
 
-    /// Has the query of the text with that `index` search `target` for `vector`.
-    pub fn fill(&mut self, index: usize, target: EmbedTarget<'_>, vector: &Vector) {
-        let TextToEmbed { method, place: (number, field), .. } = &self.texts[index];
-        let mut made = json!(STANDARD.encode(vector.0.as_bytes()));
-        if target.is_by_schema {
-            made = json!([EMBED, "", {"model": target.model, MADE_VECTOR: made}]);
+    fn queries_mut(&mut self) -> &mut [Fields] {
+        self.queries.as_deref_mut().unwrap_or(std::slice::from_mut(&mut self.outer))
+    }
+
+    fn find_awaited(&mut self, number: usize, field: &'static str) -> Result<(), Error> {
+        let query = self.queries.as_ref().map_or(&self.outer, |all| &all[number]);
+        let ranking = query.0.get(field).map(|raw| parse_part(field, raw));
+        let Some(Ok::<[&RawValue; 3], _>([attribute, method, vector])) = ranking else {
+            return Ok(());
+        };
+        // A list of tokens may begin with the word `Embed` too.
+        let method = ["ANN", "kNN"].into_iter().find(|it| as_text(method).as_deref() == Some(it));
+        let (Some(attribute), Some(method)) = (as_text(attribute), method) else { return Ok(()) };
+        let (attribute, place) = (String::from(attribute), (number, field, method));
+        if is_embed(vector) {
+            let Embed { text, options: Options { model, .. } } = Embed::parse(vector)?;
+            self.texts.push(TextToEmbed { attribute, text, model, place, example: None });
+        } else if is_object(vector) {
+            let like = Like::parse(&attribute, vector)?;
+            for (index, example) in like.0.iter().enumerate() {
+                if let Source::Text { text, model } = example.source.clone() {
+                    let (attribute, example) = (attribute.clone(), Some(index));
+                    self.texts.push(TextToEmbed { attribute, text, model, place, example });
+                }
+            }
+            self.examples.push(Examples { attribute, like, place, made_by: None });
         }
-        let query = self.queries.as_mut().map_or(&mut self.outer, |all| &mut all[*number]);
-        query.set(field, &json!([target.vector.name, method, made]));
+        Ok(())
+    }
+
+    /// Where the queries make one list, another of them would bring an example back. So all leave it out.
+    fn leave_examples_out(&mut self, is_one_list: bool) -> Result<(), Error> {
+        let is_across = ["namespaces", "prefix"].iter().any(|it| self.outer.0.contains_key(*it));
+        self.examples.iter().try_for_each(|it| it.like.check_scope(is_across))?;
+        let all = self.examples.iter().filter_map(|it| Some((it.place.0, it.like.filter()?)));
+        let all = Vec::from_iter(all);
+        for (number, query) in self.queries_mut().iter_mut().enumerate() {
+            let relevant = all.iter().filter(|it| is_one_list || it.0 == number);
+            let mut filters = Vec::from_iter(relevant.map(|it| raw_json(&("Not", &it.1))));
+            if !filters.is_empty() {
+                filters.extend(query.take::<Option<Box<RawValue>>>("filters")?.flatten());
+                query.set("filters", &("And", filters));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the text with that `index` its `vector`, which is for `target`.
+    pub fn fill(&mut self, index: usize, target: EmbedTarget<'_>, vector: &Vector) {
+        let TextToEmbed { place, example, .. } = self.texts[index];
+        let made_by = target.is_by_schema.then_some(target.model);
+        match example.zip(self.examples.iter_mut().find(|it| it.place == place)) {
+            Some((number, examples)) => {
+                examples.like.0[number].vector = Some(vector.clone());
+                examples.made_by = made_by.map(String::from);
+            }
+            None => self.rank_by(place, target.vector, made_by, vector),
+        }
+    }
+
+    /// Has the query of these `examples` search `target` for their `mean`.
+    pub fn fill_mean(&mut self, examples: &Examples, target: &VectorAttribute, mean: &Vector) {
+        self.rank_by(examples.place, target, examples.made_by.as_deref(), mean);
+    }
+
+    fn rank_by(
+        &mut self,
+        (number, field, method): Place,
+        target: &VectorAttribute,
+        made_by: Option<&str>,
+        vector: &Vector,
+    ) {
+        let mut made = json!(STANDARD.encode(vector.0.as_bytes()));
+        if let Some(model) = made_by {
+            made = json!([EMBED, "", {"model": model, MADE_VECTOR: made}]);
+        }
+        self.queries_mut()[number].set(field, &json!([target.name, method, made]));
     }
 
     /// The query as it is by now. It asks for no reranking.
@@ -85,25 +173,30 @@ impl ModelQuery {
     }
 }
 
-impl TextToEmbed {
-    fn find(query: &Fields, place: (usize, &'static str)) -> Result<Option<Self>, Error> {
-        let ranking = query.0.get(place.1).map(|raw| parse_part(place.1, raw));
-        let Some(Ok::<[&RawValue; 3], _>([attribute, method, vector])) = ranking else {
-            return Ok(None);
-        };
-        let (Some(attribute), Some(method)) = (as_text(attribute), as_text(method)) else {
-            return Ok(None);
-        };
-        // A list of tokens may begin with that word too.
-        if !["ANN", "kNN"].contains(&&*method) || !is_embed(vector) {
-            return Ok(None);
+impl Examples {
+    /// Which of the `vectors` they are for. A text stands for its embedding.
+    pub fn target<'a>(&self, vectors: &'a [VectorAttribute]) -> Result<&'a VectorAttribute, Error> {
+        let (name, model) = (&self.attribute, self.like.model());
+        let suits = |it: &&VectorAttribute| model.is_none() || it.model() == model;
+        let embedded = || embeddings_of(vectors, name).into_iter().find(suits);
+        match vectors.iter().find(|it| it.name == *name).or_else(embedded) {
+            Some(target) => Ok(target),
+            None => {
+                refuse!("`like` needs a vector, or a text with `embed`, not `{}`", excerpt(name))
+            }
         }
-        let Embed { text, options } = Embed::parse(vector)?;
-        if text.chars().count() > MAX_QUERY_TEXT_CHARS {
-            refuse!("the text of `Embed` may have at most {MAX_QUERY_TEXT_CHARS} characters");
-        }
-        let (attribute, method) = (attribute.into(), method.into());
-        Ok(Some(Self { attribute, text, model: options.model, method, place }))
+    }
+
+    /// The body of the query for the vectors of those that are rows, if any are.
+    pub fn lookup(&self, target: &VectorAttribute) -> Option<Vec<u8>> {
+        self.like.lookup(&target.name)
+    }
+
+    /// Their weighted mean, given the `reply` to that query. Their texts must have been [filled](ModelQuery::fill).
+    pub fn mean(&self, target: &VectorAttribute, reply: Option<&[u8]>) -> Result<Vector, Error> {
+        let mut like = self.like.clone();
+        reply.map(|reply| like.take_rows(&target.name, reply)).transpose()?;
+        like.mean(target)
     }
 }
 
@@ -114,6 +207,8 @@ pub struct ModelUsage {
     pub embedding: Option<(Duration, u64)>,
     /// The time of reranking, likewise.
     pub reranking: Option<Duration>,
+    /// And that of reading the rows of `like`.
+    pub lookups: Option<Duration>,
 }
 
 impl ModelUsage {
@@ -131,6 +226,9 @@ impl ModelUsage {
             if let Some((time, tokens)) = self.embedding {
                 performance.set("embedding_ms", &time.as_millis());
                 performance.set("embedding_tokens", &tokens);
+            }
+            if let Some(time) = self.lookups {
+                performance.set("like_ms", &time.as_millis());
             }
             if let Some(time) = self.reranking {
                 performance.set("reranking_ms", &time.as_millis());

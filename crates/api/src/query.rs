@@ -68,6 +68,7 @@ struct QueryBody<'a> {
     vector_encoding: Option<VectorEncoding>,
     consistency: Option<Object<Consistency>>,
     unknown_attributes: Option<UnknownAttributes>,
+    profile: Option<bool>,
     /// Put aside rather than parsed in place, so that nesting them cannot recurse.
     queries: Option<Elements<&'a RawValue, MAX_SUBQUERIES>>,
     group_by: Option<&'a RawValue>,
@@ -162,9 +163,10 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     let base64_vectors = query.vector_encoding.take() == Some(VectorEncoding::Base64);
     let options = ReplyOptions { base64_vectors, multi: query.queries.is_some(), fusion: None };
     let unknown_is_null = query.unknown_attributes.take() == Some(UnknownAttributes::Null);
+    let is_profiled = query.profile.take() == Some(true);
     let Some(Elements(queries)) = query.queries.take() else {
         return Ok((
-            QueryRequest(vec![query.into_subquery(unknown_is_null)?]).with_probes(),
+            QueryRequest(vec![query.into_subquery(unknown_is_null, is_profiled)?]).with_probes(),
             options,
         ));
     };
@@ -186,7 +188,7 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
         let Object::<QueryBody>(query) = parse_part("queries", raw)?;
         let computed_bytes = query.compute_attributes.map_or(0, |it| it.get().len() as u64);
         hold(copies * computed_bytes * RESIDENT_PER_QUERY_BYTE);
-        query.into_subquery(unknown_is_null)
+        query.into_subquery(unknown_is_null, is_profiled)
     };
     let mut queries: Vec<Subquery> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
     queries.iter_mut().for_each(|query| query.is_page |= is_page);
@@ -252,7 +254,11 @@ impl QueryBody<'_> {
         ]))
     }
 
-    fn into_subquery(mut self, unknown_is_null: bool) -> Result<Subquery, Error> {
+    fn into_subquery(
+        mut self,
+        unknown_is_null: bool,
+        is_profiled: bool,
+    ) -> Result<Subquery, Error> {
         if self.rerank_by.is_some() {
             refuse!("`rerank_by` must stand beside `queries`");
         }
@@ -261,6 +267,7 @@ impl QueryBody<'_> {
             ("consistency", self.consistency.is_some()),
             ("vector_encoding", self.vector_encoding.is_some()),
             ("unknown_attributes", self.unknown_attributes.is_some()),
+            ("profile", self.profile.is_some()),
         ]) {
             refuse!("`{field}` belongs to the whole request, not to one of its `queries`");
         }
@@ -318,6 +325,7 @@ impl QueryBody<'_> {
             is_fused: false,
             is_probe: false,
             unknown_is_null,
+            is_profiled,
         })
     }
 

@@ -11,8 +11,9 @@ use base64::engine::general_purpose::STANDARD;
 use freshet_governor::{Stages, hold, spend};
 use freshet_model::request::format_datetime;
 use freshet_model::{
-    Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, Precision,
-    QueryOutcome, Recall, Row, Scalar, Schema, Stamps, TenantId, Value, Vector, WriteOutcome,
+    Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, Notes,
+    Precision, QueryOutcome, Recall, Row, Scalar, Schema, Stamps, Tally, TenantId, Value, Vector,
+    WriteOutcome,
 };
 use half::f16;
 use serde::{Deserialize, Serialize};
@@ -149,9 +150,7 @@ impl<'a> QueryReply<'a> {
         if !outcome.lacking.is_empty() {
             out.text(r#","lacking":"#).json(&outcome.lacking);
         }
-        if outcome.notes.as_ref().is_some_and(|it| it.lacks_candidates) {
-            out.text(r#","candidates_exhausted":true"#);
-        }
+        outcome.notes.iter().for_each(|notes| out.notes(notes, outcome.answers.len()));
         let (size, ratio) = (outcome.size, outcome.cache_hit_ratio);
         out.text(r#","billing":{"billable_logical_bytes_queried":"#).json(&size.logical_bytes);
         out.text(r#","billable_logical_bytes_returned":"#).json(&returned_bytes);
@@ -408,6 +407,23 @@ impl Buffer {
                 }
             }
         }
+    }
+
+    /// Any queries beyond those that were `asked` are probes.
+    fn notes(&mut self, Notes { lacks_candidates, profile }: &Notes, asked: usize) {
+        if *lacks_candidates {
+            self.member("candidates_exhausted").json(&true);
+        }
+        let Some(profile) = profile else { return };
+        let milliseconds = |time: Duration| time.as_micros() as f64 / 1e3;
+        let steps = profile.steps().iter().filter(|it| it.0.1.is_none_or(|query| query < asked));
+        let steps = steps.map(|((phase, query), Tally { runs, rows, time, wait })| {
+            json!({
+                "step": phase, "query": query, "runs": runs, "rows": rows,
+                "ms": milliseconds(*time), "wait_ms": milliseconds(*wait),
+            })
+        });
+        self.member("profile").json(&Vec::from_iter(steps));
     }
 
     fn labelled(&mut self, aggregates: &[(String, Aggregated)]) {

@@ -92,6 +92,12 @@ pub fn with_filter(body: &[u8], filter: &str) -> Result<Vec<u8>, Error> {
             "with a token, `unknown_attributes` cannot be `null`: declare the attribute in the schema"
         );
     }
+    // Even which steps there are depends on all the rows.
+    if outer.get("profile")? == Some(true) {
+        refuse!(
+            "with a token, a query cannot have a `profile`, which tells of rows that it may not see"
+        );
+    }
     match outer.take::<Elements<Box<RawValue>, MAX_SUBQUERIES>>("queries")? {
         None => join(&mut outer, filter, 0)?,
         Some(Elements(queries)) => {

@@ -68,6 +68,12 @@ impl Host {
         self.0.now()
     }
 
+    /// Tells the time since this call, for code that has no host.
+    pub fn stopwatch(&self) -> impl Fn() -> Duration + Send + use<> {
+        let (host, began) = (self.clone(), self.now());
+        move || host.now() - began
+    }
+
     /// The processor time that the calling thread has used, which leaves out its waits for a core.
     pub fn thread_time(&self) -> Duration {
         self.0.thread_time()

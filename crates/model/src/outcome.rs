@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Computed, Document, Id, Measure, MeasuredRecall, Name, Scalar, Schema};
+use crate::request::QueryRequest;
+use crate::{Computed, Document, Id, Measure, MeasuredRecall, Name, Profile, Scalar, Schema};
 
 /// The rows that one kind of operation touched.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +148,15 @@ impl Answer {
         groups.iter().flatten()
     }
 
+    /// How many rows or groups it has. Ungrouped aggregates are one group.
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Rows(rows) => rows.len(),
+            Self::Aggregates(_) => 1,
+            Self::Groups { groups, .. } => groups.len(),
+        }
+    }
+
     /// Its rows, of which aggregates have none.
     pub fn rows(&self) -> &[Row] {
         if let Self::Rows(rows) = self { rows } else { &[] }
@@ -188,6 +198,15 @@ pub struct QueryOutcome {
 pub struct Notes {
     /// A page under `limit.distinct` is short, though rows beyond its candidates might have filled it.
     pub lacks_candidates: bool,
+    /// Set if the request asked for it.
+    pub profile: Option<Profile>,
+}
+
+impl Notes {
+    /// Those of a request that has only its `profile` so far, if it asked for that.
+    pub fn of(request: &QueryRequest, profile: Profile) -> Option<Box<Self>> {
+        request.is_profiled().then(|| Box::new(Self { profile: Some(profile), ..Self::default() }))
+    }
 }
 
 /// The commit stamps of the last changes that a query saw, in milliseconds since 1970.

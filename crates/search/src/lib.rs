@@ -47,7 +47,7 @@ pub use index::text::{text_bytes, text_room_bytes};
 pub use query::partial::{
     Counting, Hit, Merged, PartSearch, Partial, Proximity, Seat, Shortlist, Statistics,
 };
-pub use query::{Search, TestedRows};
+pub use query::{Profiler, Search, TestedRows};
 pub use readiness::check_text_is_indexed;
 pub use segment::{
     Built, Front, IdLookups, Purpose, Segment, SegmentInfo, Share, Split, TextSource, check, fold,

@@ -76,7 +76,8 @@ pub(crate) async fn query(
         Request { body: body.into(), gzipped: false, accepts_gzip: false, ..sent.clone() };
     let mut reply = scope.ask(router, &request, arrival).await;
     if reply.wants.is_some() {
-        reply = model_query::answer(router, &request, arrival.received, (scope, reply)).await;
+        let origin = (arrival.received, Some(claims.filter.as_str()));
+        reply = model_query::answer(router, &request, origin, (scope, reply)).await;
     }
     if reply.status != 200 {
         return Ok(reply);

@@ -1,4 +1,4 @@
-//! A query that needs models, on the node that has its client.
+//! A query that needs models, or the vectors of some rows, on the node that has its client.
 //!
 //! It is first sent on like any query, so that others pay nothing for it. Its namespace refuses it, and says what
 //! vectors it has. This node then calls the models around an ordinary query. So no replica waits for a model, and
@@ -56,22 +56,33 @@ impl Scope<'_> {
 }
 
 /// Answers `request`, which was `received` then, and whose `refusal` [wants](Reply::wants) models.
+/// `token_filter` is the one that has been joined to it, if any has.
 pub(crate) async fn answer(
     router: &Router,
     request: &Request,
-    received: Instant,
+    (received, token_filter): (Instant, Option<&str>),
     (scope, refusal): (Scope<'_>, Reply),
 ) -> Reply {
-    let mut answering = Answering { router, request, scope, usage: ModelUsage::default() };
+    let (usage, looked_up) = Default::default();
+    let mut answering = Answering { router, request, scope, token_filter, usage, looked_up };
     let share = Share::new(request.tenant, request.name.as_str());
-    share.scope(answering.answer(refusal, received)).await.unwrap_or_else(Reply::from)
+    let reply = share.scope(answering.answer(refusal, received)).await;
+    if let Scope::Across(_, named) = answering.scope {
+        named.extend(answering.looked_up);
+        named.sort_unstable();
+        named.dedup();
+    }
+    reply.unwrap_or_else(Reply::from)
 }
 
 struct Answering<'a, 's> {
     router: &'a Router,
     request: &'a Request,
     scope: Scope<'s>,
+    token_filter: Option<&'a str>,
     usage: ModelUsage,
+    /// The namespaces in which it has read examples, for its record.
+    looked_up: Vec<Name>,
 }
 
 impl<'a> Answering<'a, '_> {
@@ -86,6 +97,9 @@ impl<'a> Answering<'a, '_> {
         for _ in 0..MAX_EMBEDDINGS {
             let Some(vectors) = reply.wants.take() else { break };
             self.embed(&mut query, &vectors).await?;
+            if let Err(refusal) = self.average(&mut query, &vectors).await {
+                return Ok(refusal);
+            }
             reply = self.ask(query.body()).await;
         }
         if reply.wants.is_some() {
@@ -114,7 +128,12 @@ impl<'a> Answering<'a, '_> {
     }
 
     async fn ask(&mut self, body: Vec<u8>) -> Reply {
+        self.ask_to(self.request.operation, body).await
+    }
+
+    async fn ask_to(&mut self, operation: Operation, body: Vec<u8>) -> Reply {
         let request = Request {
+            operation,
             body: body.into(),
             gzipped: false,
             accepts_gzip: false,
@@ -124,6 +143,43 @@ impl<'a> Answering<'a, '_> {
         let now = self.router.owner.host.now();
         let arrival = Arrival { connected: now, received: now };
         self.scope.ask(self.router, &request, arrival).await
+    }
+
+    /// Puts the mean of each query's examples in their place.
+    async fn average(
+        &mut self,
+        query: &mut ModelQuery,
+        vectors: &[VectorAttribute],
+    ) -> Result<(), Reply> {
+        for examples in query.examples.clone() {
+            let target = examples.target(vectors)?;
+            let rows = match examples.lookup(target) {
+                Some(body) => Some(self.look_up(body).await?),
+                None => None,
+            };
+            let bytes = self.request.body.len() + rows.as_ref().map_or(0, |it| it.body.len());
+            let (theirs, vector) = (examples.clone(), target.clone());
+            let mean = move || theirs.mean(&vector, rows.as_ref().map(|it| &*it.body));
+            let mean = sized(&self.router.owner.host, Lane::Query, bytes, mean).await?;
+            query.fill_mean(&examples, target, &mean);
+        }
+        Ok(())
+    }
+
+    /// The query's own filters do not hold for its examples, but a token's does.
+    async fn look_up(&mut self, mut body: Vec<u8>) -> Result<Reply, Reply> {
+        if let Some(filter) = self.token_filter {
+            body = freshet_api::with_filter(&body, filter)?;
+        }
+        let (host, is_across) = (&self.router.owner.host, matches!(self.scope, Scope::Across(..)));
+        let began = host.now();
+        let reply =
+            self.ask_to(if is_across { Operation::Part } else { Operation::Query }, body).await;
+        *self.usage.lookups.get_or_insert_default() += host.now() - began;
+        if let Scope::Across(_, named) = &self.scope {
+            self.looked_up.extend_from_slice(named);
+        }
+        if reply.status == 200 { Ok(reply) } else { Err(reply) }
     }
 
     fn caller(&self) -> Caller<'a> {

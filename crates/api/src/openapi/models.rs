@@ -1,7 +1,8 @@
 //! The parts of requests and replies that speak of models.
 
+use freshet_model::NAMESPACE;
 use freshet_model::request::EMBED;
-use freshet_model::request::limits::{MAX_DIMENSIONS, MAX_EMBEDDED_VECTORS};
+use freshet_model::request::limits::{MAX_DIMENSIONS, MAX_EMBEDDED_VECTORS, MAX_EXAMPLES};
 use serde_json::Value;
 
 use super::shapes::*;
@@ -26,7 +27,18 @@ pub fn declaration() -> Value {
 /// What a query ranks by distance from.
 pub fn query_vector() -> Value {
     let embed = [one_of(&[EMBED]), string(), object(&[], [model()])];
-    either(&[named("Vector"), tuple(&embed[..2]), tuple(&embed)])
+    let text = either(&[tuple(&embed[..2]), tuple(&embed)]);
+    let home = (NAMESPACE, named("Name"), "Across namespaces, and only there.");
+    let row = object(&["id"], [("id", named("Id"), "The row's."), home]);
+    let example = either(&[named("Id"), row, array(number()), text.clone()]);
+    let examples = with(array(example), "maxItems", MAX_EXAMPLES);
+    let like = (
+        "like",
+        with(examples.clone(), "minItems", 1),
+        "Searches for their mean, and leaves out those that are rows.",
+    );
+    let unlike = ("unlike", examples, "Moves the search away from these, and leaves them out too.");
+    either(&[named("Vector"), text, object(&["like"], [like, unlike])])
 }
 
 #[rustfmt::skip]

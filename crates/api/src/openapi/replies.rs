@@ -99,9 +99,20 @@ fn found() -> Value {
         ("last_included_writes", map(time()), "In its place, for each of several namespaces."),
     ];
     let reranking = ("reranking_ms", unsigned(), "Waiting for a model to rerank, if one did.");
-    let optional = stamps.into_iter().chain(models::embedding_usage()).chain([reranking]);
+    let lookups = ("like_ms", unsigned(), "Reading the rows of `like`, if it had any.");
+    let optional = stamps.into_iter().chain(models::embedding_usage()).chain([reranking, lookups]);
     let performance = object(&measures.each_ref().map(|it| it.0), measures.into_iter().chain(optional));
+    let steps = ["select", "count_words", "filter", "rank", "aggregate", "read", "compute", "fetch", "collapse"];
+    let step = record([
+        ("step", one_of(&steps), "What was done."),
+        ("query", either(&[unsigned(), null()]), "Its place in `queries`, or null if it served them all."),
+        ("runs", unsigned(), "How often it was done, in all the parts."),
+        ("rows", unsigned(), "The rows that those gave."),
+        ("ms", number(), "The time that they took."),
+        ("wait_ms", number(), "The time that they waited for the disk or the bucket."),
+    ]);
     let rest = [
+        ("profile", array(step), "If the request asked for it."),
         ("results", array(object(&[], answer.clone())), "For a multi-query, in its order."),
         ("lacking", array(string()), "Of several namespaces, any that lack a vector or text that it ranks by."),
         ("candidates_exhausted", boolean(), "True if `limit.distinct` left a page short, and more candidates might fill it."),

@@ -414,13 +414,14 @@ fn query_fields() -> [Property; 16] {
 }
 
 #[rustfmt::skip]
-fn request_fields() -> [Property; 3] {
+fn request_fields() -> [Property; 4] {
     let consistency = object(&[], [
         ("level", one_of(&["strong", "eventual"]), "Both are served as strong."),
         ("max_staleness_seconds", unsigned(), "Only with `eventual`."),
     ]);
     [
         ("consistency", consistency, "Every query sees every acknowledged write."),
+        ("profile", boolean(), "Adds each step's rows and time to the reply. Not with a token."),
         ("vector_encoding", one_of(&["float", "base64"]), "For the vectors in the reply."),
         ("unknown_attributes", one_of(&["error", "null"]), "With `null`, an attribute that the schema lacks is null in every row."),
     ]

@@ -3,11 +3,13 @@
 //! Whether a row stays depends on which better rows did, so no part of a search can decide it. A query therefore asks
 //! for more rows than it needs, each with its vector, and they are thinned once the answer is whole.
 
+use std::time::Duration;
+
 use freshet_governor::{hold, spend};
 
 use super::limits::{LEAST_CANDIDATES, MAX_CANDIDATES, MAX_DISTINCT_ROWS};
 use super::{OutputRequest, QueryRequest};
-use crate::{Answer, Computed, Error, Metric, QueryOutcome, Row, Vector, refuse};
+use crate::{Answer, Computed, Error, Metric, Phase, QueryOutcome, Row, Tally, Vector, refuse};
 
 /// Begins the name under which a query computes its rows' vectors for itself. No client can use it.
 pub const OWN_POINT: &str = "$point.";
@@ -107,12 +109,16 @@ impl QueryRequest {
 }
 
 impl Collapsing {
-    /// Thins the [finished](QueryRequest::finish) answers.
-    pub fn apply(&self, mut outcome: QueryOutcome) -> QueryOutcome {
+    /// Thins the [finished](QueryRequest::finish) answers. `clock` times that for a profile.
+    pub fn apply(&self, mut outcome: QueryOutcome, clock: impl Fn() -> Duration) -> QueryOutcome {
         for &(number, collapse, candidates) in &self.0 {
             let Some(Answer::Rows(rows)) = outcome.answers.get_mut(number) else { continue };
-            let may_have_more = rows.len() == candidates;
+            let (may_have_more, began) = (rows.len() == candidates, clock());
             *rows = collapse.cut(std::mem::take(rows).into_iter(), OWN_POINT);
+            if let Some(profile) = outcome.notes.as_mut().and_then(|it| it.profile.as_mut()) {
+                let tally = Tally::of_run(rows.len(), clock() - began);
+                profile.add((Phase::Collapse, Some(number)), tally);
+            }
             if may_have_more && rows.len() < collapse.limit {
                 outcome.notes.get_or_insert_default().lacks_candidates = true;
             }

@@ -168,7 +168,7 @@ pub(super) fn for_each_own_vector(
 pub enum VectorSource {
     /// Its client, or a model that its client chose for a vector that it named.
     Client,
-    /// Nobody yet: the query has only a text.
+    /// Nobody yet: the query has only a text, or examples.
     Awaited,
     /// The model that the schema named. The namespace may have been replaced since, or be another one.
     Model(Box<str>),

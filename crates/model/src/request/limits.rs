@@ -123,6 +123,8 @@ pub const MAX_CANDIDATES: usize = MAX_QUERY_ROWS;
 pub const MAX_DISTINCT_ROWS: usize = 1000;
 /// The fewest candidates by default.
 pub const LEAST_CANDIDATES: usize = 100;
+/// The rows, vectors and texts of one query's `like` and `unlike`.
+pub const MAX_EXAMPLES: usize = 100;
 /// The namespaces of one query across namespaces.
 pub const MAX_QUERIED_NAMESPACES: usize = 1000;
 /// Queries in one measurement of recall, each of which is an exact search.

@@ -15,6 +15,9 @@ use crate::{
     Value, ValueType, Vectors,
 };
 
+/// Its name while a test of it is bound, since a schema hides those that begin with `$`.
+const STAND_IN: &str = "namespace";
+
 /// Where a row's namespace counts among the keys by which one query's rows are merged.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NamespaceKeys {
@@ -28,7 +31,7 @@ impl QueryRequest {
     /// Makes it the request for the namespace `name`. If it spoke of `$namespace` at all, this gives each query's keys.
     pub fn put_namespace(&mut self, name: &Name) -> Result<Option<Vec<NamespaceKeys>>, Error> {
         let text = ValueType { element: ScalarType::String, array: false };
-        let attribute = Attribute { regex: true, fuzzy: true, ..Attribute::new(NAMESPACE, text) };
+        let attribute = Attribute { regex: true, fuzzy: true, ..Attribute::new(STAND_IN, text) };
         let schema = Schema::new(ScalarType::Uint, Vec::new(), vec![attribute]);
         // As in binding, probes only repeat the others' patterns.
         let [own, of_probes] = [(); 2].map(|()| Binder::new(&schema, Purpose::Query));
@@ -44,7 +47,7 @@ impl QueryRequest {
 
 struct Naming<'a> {
     name: Arc<str>,
-    /// Its schema has only `$namespace`.
+    /// Its schema has only the [`STAND_IN`].
     binder: &'a Binder<'a>,
     is_used: bool,
 }
@@ -91,12 +94,17 @@ impl Naming<'_> {
             }
             Expression::Not(inner) => return self.binder.negated(|| self.filter(inner)),
             Expression::Compare(_, _, Operand::Select(it)) => return self.filter(&mut it.filter),
-            Expression::Compare(name, ..) | Expression::Pattern(name, _) if self.meets(name) => {}
+            Expression::Compare(name, ..) | Expression::Pattern(name, _) if self.meets(name) => {
+                *name = STAND_IN.into()
+            }
             _ => return Ok(()),
         }
         let attributes = vec![(AttributeId(0), Value::Scalar(Scalar::String(self.name.clone())))];
         let row = Document { id: Id(Scalar::Uint(0)), vectors: Vectors::NONE, attributes };
-        let passes = filter.bind(self.binder)?.matches(&row);
+        let renamed = |error: Error| {
+            Error::Invalid(error.to_string().replacen("`namespace`", "`$namespace`", 1))
+        };
+        let passes = filter.bind(self.binder).map_err(renamed)?.matches(&row);
         *filter = if passes { Expression::And(Vec::new()) } else { Expression::Or(Vec::new()) };
         Ok(())
     }

@@ -39,6 +39,8 @@ pub struct Subquery {
     pub is_probe: bool,
     /// Whether an attribute that the schema lacks is null in every row, and not an error.
     pub unknown_is_null: bool,
+    /// Whether its request has `"profile": true`.
+    pub is_profiled: bool,
     /// What is taken out of its rows once they are found, if anything.
     pub trim: Option<Box<Trim>>,
 }
@@ -141,6 +143,11 @@ impl QueryRequest {
     pub fn ranks_by_score(&self) -> bool {
         let mut outputs = self.0.iter().map(|query| &query.output);
         outputs.any(|it| matches!(it, OutputRequest::Rows { rank_by: RankBy::Score(_), .. }))
+    }
+
+    /// Whether its reply is to have a [`Profile`](crate::Profile).
+    pub fn is_profiled(&self) -> bool {
+        self.0.iter().any(|query| query.is_profiled)
     }
 
     /// Checks every query against `schema`.

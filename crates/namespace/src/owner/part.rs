@@ -94,9 +94,10 @@ impl Part {
         queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
 
         let _hold = context.holds.for_query(own);
+        let site = Site { is_profiled: request.is_profiled(), ..Site::of(&self.replica) };
         let found = match queries.iter().any(Query::has_subqueries) {
-            false => self.perform(&self.divided, snapshot, queries, task).await,
-            true => Box::pin(self.fill_and_perform(snapshot, &queries, task)).await,
+            false => self.perform(site, &self.divided, snapshot, queries, task).await,
+            true => Box::pin(self.fill_and_perform(site, snapshot, &queries, task)).await,
         };
         if matches!(found, Err(Error::Damaged(_))) {
             let tenure = self.tenure.upgrade().ok_or(Error::SnapshotLost)?;
@@ -107,12 +108,12 @@ impl Part {
 
     async fn perform(
         &self,
+        site: Site<'_>,
         divided: &Option<Box<Divided>>,
         snapshot: Snapshot,
         queries: Vec<Query>,
         task: &Task,
     ) -> Result<(Found, f64), Error> {
-        let site = Site::of(&self.replica);
         match divided {
             None => site.perform(snapshot, &self.kept, queries, task).await,
             Some(divided) => Box::pin(divided.perform(site, &snapshot, &queries, task)).await,
@@ -121,15 +122,15 @@ impl Part {
 
     async fn fill_and_perform(
         &self,
+        site: Site<'_>,
         snapshot: Snapshot,
         bound: &[Query],
         task: &Task,
     ) -> Result<(Found, f64), Error> {
-        let site = Site::of(&self.replica);
         if let Some((selected, divided)) = self.filled.get() {
             let queries =
                 next_stage(&site.context.host, selected, bound, &snapshot).await.into_queries();
-            return self.perform(divided, snapshot, queries, task).await;
+            return self.perform(site, divided, snapshot, queries, task).await;
         }
         let filled = match &self.divided {
             Some(divided) => divided.fill(site, &snapshot, bound).await?,
@@ -137,7 +138,7 @@ impl Part {
         };
         let divided = self.divided.as_ref().map(|it| it.after(filled.selected.clone()));
         let (_, divided) = self.filled.get_or_init(|| (filled.selected, divided));
-        let (found, ratio) = self.perform(divided, snapshot, filled.queries, task).await?;
+        let (found, ratio) = self.perform(site, divided, snapshot, filled.queries, task).await?;
         Ok((found, ratio.min(filled.cache_hit_ratio)))
     }
 

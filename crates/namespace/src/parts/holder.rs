@@ -200,7 +200,8 @@ impl HeldPart {
         if task.is_search() {
             cache.note_query();
         }
-        let site = Site { context, name, cache: &cache, usage: &Arc::default() };
+        let is_profiled = request.is_profiled();
+        let site = Site { context, name, cache: &cache, usage: &Arc::default(), is_profiled };
         site.perform(snapshot.clone(), &Mutex::default(), queries, task).await
     }
 }

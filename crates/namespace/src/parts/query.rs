@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_model::request::QueryRequest;
-use freshet_model::{Answer, Error, Query, QueryOutcome, Row, Schema, Stamps};
+use freshet_model::{
+    Answer, Error, Notes, Phase, Profile, Query, QueryOutcome, Row, Schema, Stamps, Tally,
+};
 use freshet_search::{Hit, Merged, Partial, Seat, Snapshot, check_text_is_indexed};
 
 use super::divided::Divided;
@@ -45,7 +47,9 @@ async fn answer_divided(
     let _hold = replica.context().holds.for_query(&snapshot);
     replica.cache().note_query();
     queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
-    let answers = fill_and_take_steps(divided, Site::of(replica), &snapshot, &queries).await;
+    let site = Site { is_profiled: request.is_profiled(), ..Site::of(replica) };
+    let mut profile = Profile::default();
+    let answers = fill_and_take_steps(divided, site, &snapshot, &queries, &mut profile).await;
     if matches!(answers, Err(Error::Damaged(_))) {
         replica.check_not_collected(freshness, call.deadline, &snapshot).await?;
     }
@@ -63,7 +67,7 @@ async fn answer_divided(
         cache_hit_ratio,
         stamps: Stamps::One(updated_at),
         lacking: Vec::new(),
-        notes: None,
+        notes: Notes::of(request, profile),
     })
 }
 
@@ -72,13 +76,16 @@ async fn fill_and_take_steps(
     site: Site<'_>,
     snapshot: &Snapshot,
     queries: &[Query],
+    profile: &mut Profile,
 ) -> Result<(Vec<Answer>, f64), Error> {
     if !queries.iter().any(Query::has_subqueries) {
-        return take_steps(divided, site, snapshot, queries).await;
+        return take_steps(divided, site, snapshot, queries, profile).await;
     }
-    let Filled { queries, selected, cache_hit_ratio } =
+    let Filled { queries, selected, cache_hit_ratio, tally } =
         Box::pin(divided.fill(site, snapshot, queries)).await?;
-    let (answers, ratio) = take_steps(&divided.after(selected), site, snapshot, &queries).await?;
+    profile.add((Phase::Select, None), tally);
+    let (answers, ratio) =
+        take_steps(&divided.after(selected), site, snapshot, &queries, profile).await?;
     Ok((answers, ratio.min(cache_hit_ratio)))
 }
 
@@ -88,22 +95,29 @@ async fn take_steps(
     site: Site<'_>,
     snapshot: &Snapshot,
     queries: &[Query],
+    profile: &mut Profile,
 ) -> Result<(Vec<Answer>, f64), Error> {
     let perform = async |task| divided.perform(site, snapshot, queries, &task).await;
+    let host = &site.context.host;
+    let began = host.now();
     let (seats, mut statistics) = (vec![Seat::default(); queries.len()], Arc::default());
     let (mut found, mut least_ratio) = perform(Task::CountOrSearch(seats.clone())).await?;
     if let Found::Statistics(counted) = found {
+        if site.is_profiled {
+            profile.add((Phase::CountWords, None), Tally::of_run(0, host.now() - began));
+        }
         statistics = Arc::new(counted);
         let (searched, ratio) = perform(Task::Search(seats, statistics.clone())).await?;
         (found, least_ratio) = (searched, ratio.min(least_ratio));
     }
-    let Found::Partials(partials) = found else { return Err(unusable()) };
+    let Found::Partials(mut partials) = found else { return Err(unusable()) };
+    partials.iter_mut().for_each(|it| profile.merge(std::mem::take(&mut it.profile)));
     let bytes = partials.iter().map(Partial::resident_bytes).sum();
     let finish = |queries: &[Query], schema: &Schema| {
         let each = partials.into_iter().zip(queries).map(|(it, query)| it.finish(query, schema));
         each.collect::<Result<Vec<_>, _>>().map_err(|_| unusable())
     };
-    let merged = sized(&site.context.host, bytes, (queries, snapshot), finish).await?;
+    let merged = sized(host, bytes, (queries, snapshot), finish).await?;
 
     let winners = merged.iter().zip(queries).map(|(merged, query)| match merged {
         Merged::Hits(hits) if Hit::lacks_attributes(query) => {
@@ -111,8 +125,13 @@ async fn take_steps(
         }
         _ => Vec::new(),
     });
+    let began = host.now();
     let (found, ratio) = perform(Task::Fetch(winners.collect(), statistics)).await?;
     let Found::Rows(rows) = found else { return Err(unusable()) };
+    if site.is_profiled {
+        let count = rows.iter().map(Vec::len).sum();
+        profile.add((Phase::Fetch, None), Tally::of_run(count, host.now() - began));
+    }
     let answers = merged
         .into_iter()
         .zip(queries)

@@ -9,8 +9,10 @@ use std::time::Duration;
 use freshet_governor::Stage;
 use freshet_host::{Account, Instant, Lane};
 use freshet_model::request::QueryRequest;
-use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome, Selected, Stamps};
-use freshet_search::{Search, Snapshot, check_text_is_indexed};
+use freshet_model::{
+    Answer, Error, Metadata, Notes, Phase, Profile, Query, QueryOutcome, Selected, Stamps,
+};
+use freshet_search::{Profiler, Search, Snapshot, check_text_is_indexed};
 
 use super::Replica;
 use super::audit::{self, Served};
@@ -69,9 +71,12 @@ impl Replica {
         self.cache.note_query();
         queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
         let mut best_ratio = if was_cold { 0.0 } else { 1.0 };
+        let mut notes = Notes::of(request, Profile::default());
+        let mut profile = notes.as_mut().and_then(|it| it.profile.as_mut());
         if queries.iter().any(Query::has_subqueries) {
             let filled = Box::pin(fill_here(Site::of(self), &snapshot, &queries)).await;
             let filled = self.unless_collected(freshness, deadline, &snapshot, filled).await?;
+            profile.iter_mut().for_each(|it| it.add((Phase::Select, None), filled.tally));
             (queries, best_ratio) = (filled.queries, filled.cache_hit_ratio.min(best_ratio));
         }
         let searched = &snapshot;
@@ -84,7 +89,10 @@ impl Replica {
             Account::note_step();
             Ok::<_, Failure>((answer, loader))
         };
-        let answers = if self.may_run_together(searched, &queries) {
+        let answers = if let Some(profile) = profile {
+            let found = self.search_profiled(&mut loader, searched, queries, profile);
+            self.unless_collected(freshness, deadline, searched, Box::pin(found).await).await?
+        } else if self.may_run_together(searched, &queries) {
             let found = self.search_together(&mut loader, searched, request, queries);
             self.unless_collected(freshness, deadline, searched, Box::pin(found).await).await?
         } else {
@@ -98,7 +106,7 @@ impl Replica {
             cache_hit_ratio,
             stamps: Stamps::One(updated_at),
             lacking: Vec::new(),
-            notes: None,
+            notes,
         })
     }
 
@@ -176,6 +184,30 @@ impl Replica {
         let (answer, is_approximate) =
             self.unless_collected(freshness, deadline, snapshot, answer).await?;
         Ok((answer, served(is_approximate)))
+    }
+
+    /// Answers `queries` one after another, so that no time is counted twice.
+    async fn search_profiled(
+        self: &Arc<Self>,
+        loader: &mut Loader<'_>,
+        snapshot: &Snapshot,
+        queries: Vec<Query>,
+        profile: &mut Profile,
+    ) -> Result<Vec<Answer>, Error> {
+        let (_running, mut answers) = (self.usage.begin_search(), Vec::new());
+        for (index, query) in queries.into_iter().enumerate() {
+            let mut search = plan(&self.context, snapshot.clone(), query, Search::new).await;
+            let mut profiler = Profiler::new(index, self.context.host.stopwatch());
+            let (lane, replica) = (lane_for(search.cost()), self.clone());
+            let step = move |reader: &_| {
+                replica.usage.timed(&replica.context.host, || profiler.run(&mut search, reader))
+            };
+            let (answer, steps) = loader.run(Some(lane), step).await?;
+            Account::note_step();
+            profile.merge(steps);
+            answers.push(answer);
+        }
+        Ok(answers)
     }
 
     /// From the bucket, each of a few searches needs its own turns and windows.

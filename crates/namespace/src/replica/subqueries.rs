@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use freshet_host::Host;
-use freshet_model::{Error, Query, Schema, Selected, Stage};
+use freshet_model::{Error, Query, Schema, Selected, Stage, Tally};
 use freshet_search::{Merged, Partial, Seat, Snapshot, check_text_is_indexed};
 use parking_lot::Mutex;
 
@@ -19,6 +19,8 @@ pub(crate) struct Filled {
     pub selected: Arc<Selected>,
     /// The least of the searches'.
     pub cache_hit_ratio: f64,
+    /// For a profile.
+    pub tally: Tally,
 }
 
 /// [`fill`], for a namespace that is searched on this node alone.
@@ -41,10 +43,14 @@ pub(crate) async fn fill<Searching: Future<Output = Result<(Found, f64), Error>>
     search: impl Fn(Arc<Selected>, Vec<Query>, Task) -> Searching,
 ) -> Result<Filled, Error> {
     let (mut selected, mut cache_hit_ratio) = (Arc::default(), 1.0);
+    let began = host.now();
     // Each turn takes away one level of nesting.
     loop {
         let stage = match next_stage(host, &selected, bound, snapshot).await {
-            Stage::Last(queries) => return Ok(Filled { queries, selected, cache_hit_ratio }),
+            Stage::Last(queries) => {
+                let tally = Tally::of_run(selected.count(), host.now() - began);
+                return Ok(Filled { queries, selected, cache_hit_ratio, tally });
+            }
             Stage::Selecting(stage) => stage,
         };
         stage.iter().try_for_each(|query| check_text_is_indexed(snapshot, query))?;

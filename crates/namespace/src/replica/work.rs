@@ -8,7 +8,7 @@ use freshet_format::{Block, BlockKey, ReadError, Reader};
 use freshet_host::{Account, Host, Lane};
 use freshet_model::{Error, Name, Output, Projection, Query, Schema};
 use freshet_search::{
-    Bound, Counting, PartSearch, Proximity, Search, Seat, Shortlist, Snapshot, Statistics,
+    Bound, Counting, PartSearch, Profiler, Proximity, Search, Seat, Shortlist, Snapshot, Statistics,
 };
 use freshet_storage::errors::unavailable;
 use parking_lot::Mutex;
@@ -30,6 +30,8 @@ pub(crate) struct Site<'a> {
     pub name: &'a Name,
     pub cache: &'a NamespaceCache,
     pub usage: &'a Arc<Usage>,
+    /// Whether the request that it works for asks for a profile.
+    pub is_profiled: bool,
 }
 
 /// What a part's earlier tasks have found.
@@ -60,7 +62,7 @@ impl Kept {
 impl<'a> Site<'a> {
     pub(crate) fn of(replica: &'a Replica) -> Self {
         let (context, name) = (replica.context(), replica.name());
-        Self { context, name, cache: replica.cache(), usage: replica.usage() }
+        Self { context, name, cache: replica.cache(), usage: replica.usage(), is_profiled: false }
     }
 
     /// Does `task`, and also gives the share of the blocks that did not come from the bucket.
@@ -133,10 +135,13 @@ impl Run<'_> {
         let (mut partials, mut shortlists) = (Vec::new(), Vec::new());
         for (index, (query, &seat)) in queries.into_iter().zip(seats).enumerate() {
             let (snapshot, bound) = (self.snapshot.clone(), bounds.get(index).copied());
+            let Site { context, is_profiled, .. } = self.site;
+            let profiler = is_profiled.then(|| Profiler::new(index, context.host.stopwatch()));
             let new = move |snapshot, query| {
-                bound.into_iter().fold(PartSearch::new(snapshot, query, seat), PartSearch::within)
+                let search = PartSearch::new(snapshot, query, seat).profiled(profiler);
+                bound.into_iter().fold(search, PartSearch::within)
             };
-            let mut search = plan(self.site.context, snapshot, query, new).await;
+            let mut search = plan(context, snapshot, query, new).await;
             let (partial, shortlist) =
                 self.compute(search.cost(), move |reader| search.run(reader)).await?;
             partials.push(partial);

@@ -18,6 +18,7 @@ mod nearest;
 mod ordered;
 mod parallel;
 pub(crate) mod partial;
+mod profiler;
 mod rows;
 mod scope;
 mod scored;
@@ -33,7 +34,8 @@ use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
 use freshet_model::{
-    Answer, Document, Field, Filter, Grouping, Output, Projection, Query, Ranking, Row, Vectors,
+    Answer, Document, Field, Filter, Grouping, Output, Phase, Projection, Query, Ranking, Row,
+    Vectors,
 };
 
 use self::aggregate::Aggregates;
@@ -44,6 +46,7 @@ use self::groups::Groups;
 pub use self::lookup::TestedRows;
 use self::nearest::ByDistance;
 use self::ordered::ByField;
+pub use self::profiler::Profiler;
 use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
 use self::scored::{ByScore, token_test_nanos};
@@ -298,10 +301,25 @@ impl Search {
 
     /// Goes on as far as the blocks in memory allow. Call it again after [`ReadError::Missing`].
     pub fn run(&mut self, reader: &Reader) -> Result<Answer, ReadError> {
-        self.begin(reader)?;
-        let answer = self.advance(reader).inspect_err(|_| self.scope.window.slide(reader))?;
-        self.scope.window.release_kept();
-        Ok(answer)
+        self.run_with(reader, None)
+    }
+
+    fn run_with(
+        &mut self,
+        reader: &Reader,
+        mut profiler: Option<&mut Profiler>,
+    ) -> Result<Answer, ReadError> {
+        if let Some(profiler) = &mut profiler {
+            profiler.filter(self, reader)?;
+        }
+        let answer = self.begin(reader).and_then(|()| {
+            let answer = self.advance(reader, profiler.as_deref_mut());
+            answer.inspect_err(|_| self.scope.window.slide(reader))
+        });
+        if let Some(profiler) = profiler {
+            profiler.leave(&self.work, answer.as_ref().ok());
+        }
+        answer.inspect(|_| self.scope.window.release_kept())
     }
 
     /// [Runs](Self::run) each of `searches` with its reader. Those that rank by distance share one
@@ -357,17 +375,23 @@ impl Search {
         }
     }
 
-    fn advance(&mut self, reader: &Reader) -> Result<Answer, ReadError> {
+    fn advance(
+        &mut self,
+        reader: &Reader,
+        mut profiler: Option<&mut Profiler>,
+    ) -> Result<Answer, ReadError> {
         let scope = &mut self.scope;
         let (ranked, page) = match &mut self.work {
             Work::Nothing => return Ok(Answer::Rows(Vec::new())),
             Work::Aggregates(aggregates) => return aggregates.run(scope, reader),
             Work::Groups(groups) => return groups.run(scope, reader),
             Work::Staged(work) => {
-                return Self::run_stages(work, &mut self.is_approximate, scope, reader)
+                return Self::run_stages(work, &mut self.is_approximate, scope, reader, profiler)
                     .map(Answer::Rows);
             }
-            Work::Computing(work) => return Self::compute(work, scope, reader).map(Answer::Rows),
+            Work::Computing(work) => {
+                return Self::compute(work, scope, reader, profiler).map(Answer::Rows);
+            }
             Work::Reading(reading) => return reading.run(scope, reader).map(Answer::Rows),
             Work::Nearest(search, page) => {
                 let ranked = search.run(scope, reader)?;
@@ -387,11 +411,14 @@ impl Search {
             Work::Ordered(search, page) => (search.run(scope, reader)?, page),
         };
         let mut page = std::mem::take(page);
+        if let (Some(profiler), None) = (&mut profiler, &page.after) {
+            profiler.lap(Phase::Rank, Some(ranked.len()));
+        }
         self.work = match page.after.take() {
             Some(cursor) => Work::Resuming(Box::new(Resuming::new(ranked, *cursor)), page),
             None => Work::Reading(Box::new(Reading::new(ranked, page))),
         };
-        self.advance(reader)
+        self.advance(reader, profiler)
     }
 
     fn run_stages(
@@ -399,9 +426,10 @@ impl Search {
         is_approximate: &mut bool,
         scope: &Scope,
         reader: &Reader,
+        mut profiler: Option<&mut Profiler>,
     ) -> Result<Vec<Row>, ReadError> {
         loop {
-            let found = search.run(reader)?.into_rows();
+            let found = search.run_with(reader, profiler.as_deref_mut())?.into_rows();
             *is_approximate |= search.is_approximate();
             if let Some(rows) = staged.absorb(found) {
                 return Ok(rows);
@@ -418,11 +446,12 @@ impl Search {
         (computing, search, found): &mut (Computing, Self, Option<Vec<Row>>),
         scope: &mut Scope,
         reader: &Reader,
+        profiler: Option<&mut Profiler>,
     ) -> Result<Vec<Row>, ReadError> {
         // The statistics come second. They are usually the ranking's own, and so at hand by then.
         let rows = match found {
             Some(rows) => rows,
-            None => found.insert(search.run(reader)?.into_rows()),
+            None => found.insert(search.run_with(reader, profiler)?.into_rows()),
         };
         computing.prepare(scope, reader)?;
         rows.iter_mut().for_each(|row| computing.apply(scope.snapshot.schema(), row));

@@ -11,8 +11,8 @@ use freshet_model::request::{
     AggregateRequest, JointSchema, NamespaceKeys, OutputRequest, QueryRequest,
 };
 use freshet_model::{
-    Aggregated, Answer, Computed, Error, Id, NAMESPACE, Name, Query, QueryOutcome, Row, ScalarType,
-    Schema, Size, Stamps,
+    Aggregated, Answer, Computed, Error, Id, NAMESPACE, Name, Notes, Profile, Query, QueryOutcome,
+    Row, ScalarType, Schema, Size, Stamps,
 };
 use freshet_namespace::{Found, Task};
 use freshet_search::{Hit, Merged, Partial, Statistics};
@@ -43,6 +43,7 @@ pub(super) struct Merging {
     partials: Vec<Partial>,
     partial_bytes: u64,
     merged: Vec<Merged>,
+    pub profile: Profile,
     /// The fetched rows, by query, part and id.
     rows: BTreeMap<(usize, usize, Id), Row>,
 }
@@ -74,6 +75,7 @@ impl Merging {
             statistics: Statistics::default(),
             partial_bytes: 0,
             merged: Vec::new(),
+            profile: Profile::default(),
             rows: BTreeMap::new(),
         }
     }
@@ -206,7 +208,8 @@ impl Merging {
     pub fn choose(&mut self) -> Result<BTreeMap<usize, Vec<Vec<u32>>>, Error> {
         let (schema, queries) = self.bound.as_ref().expect("the schemas have been joined");
         let mut winners = BTreeMap::new();
-        for (index, (partial, query)) in self.partials.drain(..).zip(queries).enumerate() {
+        for (index, (mut partial, query)) in self.partials.drain(..).zip(queries).enumerate() {
+            self.profile.merge(std::mem::take(&mut partial.profile));
             let merged = self.memory.cover(|| partial.finish(query, schema))?.map_err(unusable)?;
             if let (Merged::Hits(hits), true) = (&merged, Hit::lacks_attributes(query)) {
                 for hit in hits {
@@ -256,7 +259,8 @@ impl Merging {
         let lacks = |part: &Part| queries.iter().any(|it| !it.can_rank(&schema, &part.schema));
         let lacking = self.parts.iter().filter(|(_, part)| lacks(part));
         let lacking = lacking.map(|(number, _)| self.names[*number].clone()).collect();
-        Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, stamps, lacking, notes: None })
+        let notes = Notes::of(&self.request, std::mem::take(&mut self.profile));
+        Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, stamps, lacking, notes })
     }
 }
 
@@ -285,7 +289,7 @@ pub(super) fn outcome_of_nothing(request: &QueryRequest) -> QueryOutcome {
         cache_hit_ratio: 1.0,
         stamps: Stamps::Each(Vec::new()),
         lacking: Vec::new(),
-        notes: None,
+        notes: Notes::of(request, Profile::default()),
     }
 }
 

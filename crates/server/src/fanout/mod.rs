@@ -134,8 +134,8 @@ async fn answer(
     };
     plan.request.finish(&mut outcome.answers)?;
     if let Some(collapsing) = plan.request.collapsing() {
-        let memory = memory.clone();
-        let collapse = move || memory.cover(|| collapsing.apply(outcome));
+        let (memory, clock) = (memory.clone(), host.stopwatch());
+        let collapse = move || memory.cover(|| collapsing.apply(outcome, clock));
         outcome = host.compute(Lane::Query, collapse).await.map_err(Error::from)?;
     }
 

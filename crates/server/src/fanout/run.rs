@@ -9,7 +9,7 @@ use freshet_cluster::{Ack, Incarnation, Role, Wire};
 use freshet_governor::{Reservation, Stages};
 use freshet_host::Lane;
 use freshet_model::request::{NamespaceKeys, QueryRequest};
-use freshet_model::{Error, Name, QueryOutcome};
+use freshet_model::{Error, Name, Phase, QueryOutcome, Tally};
 use freshet_namespace::Task;
 use freshet_search::Seat;
 use futures::stream::FuturesUnordered;
@@ -119,6 +119,7 @@ impl<'a> Run<'a> {
         *self.turn.get_mut() = turn.map_err(|refusal| Setback::Refused(refusal.into()))?;
         let merging = Box::new(Merging::new(self.plan, self.memory.clone()));
 
+        let began = owner.host.now();
         let first = |part| (part, Task::CountOrSearch(self.seats(part)));
         let merging = self.take_steps(merging, (0..names.len()).map(first).collect()).await?;
         if self.holders.insert(merging.holders()).is_empty() {
@@ -128,8 +129,14 @@ impl<'a> Run<'a> {
         let (merging, unsearched) =
             self.compute(merging, bytes, move |it| it.join_schemas(&body)).await?;
         let again = |part| (part, Task::CountOrSearch(self.seats(part)));
-        let merging = self.take_steps(merging, unsearched.into_iter().map(again).collect()).await?;
+        let mut merging =
+            self.take_steps(merging, unsearched.into_iter().map(again).collect()).await?;
 
+        let is_profiled = self.plan.request.is_profiled();
+        if is_profiled && merging.counted_parts().next().is_some() {
+            let tally = Tally::of_run(0, owner.host.now() - began);
+            merging.profile.add((Phase::CountWords, None), tally);
+        }
         let statistics = Arc::new(merging.statistics().clone());
         let search = |part| (part, Task::Search(self.seats(part), statistics.clone()));
         let searches = merging.counted_parts().map(search).collect();
@@ -137,7 +144,14 @@ impl<'a> Run<'a> {
 
         let (merging, winners) = self.compute(merging, 0, Merging::choose).await?;
         let fetch = |(part, positions)| (part, Task::Fetch(positions, statistics.clone()));
-        let merging = self.take_steps(merging, winners.into_iter().map(fetch).collect()).await?;
+        let (began, rows) = (owner.host.now(), winners.values().flatten().map(Vec::len).sum());
+        let mut merging =
+            self.take_steps(merging, winners.into_iter().map(fetch).collect()).await?;
+        if is_profiled {
+            merging
+                .profile
+                .add((Phase::Fetch, None), Tally::of_run(rows, owner.host.now() - began));
+        }
         Ok(Some(self.compute(merging, 0, Merging::finish).await?.1))
     }
 

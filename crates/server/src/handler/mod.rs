@@ -238,8 +238,10 @@ impl Owner {
         };
         query.finish(&mut outcome.answers)?;
         if let Some(collapsing) = query.collapsing() {
+            let clock = self.host.stopwatch();
             outcome =
-                apart(|| self.host.compute(Lane::Query, move || collapsing.apply(outcome))).await;
+                apart(|| self.host.compute(Lane::Query, move || collapsing.apply(outcome, clock)))
+                    .await;
         }
         let (now, id_labels) =
             (self.host.now(), work.request.lists_ids.then(|| IdLabels::of(query)));

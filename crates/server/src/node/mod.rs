@@ -309,7 +309,8 @@ impl Node {
                     Ok(ref request) => match self.0.router.route(request, arrival).await {
                         refusal if refusal.wants.is_some() => {
                             let (router, asked) = (&self.0.router, (Scope::One, refusal));
-                            apart(|| model_query::answer(router, request, received, asked)).await
+                            apart(|| model_query::answer(router, request, (received, None), asked))
+                                .await
                         }
                         reply => reply,
                     },
@@ -388,8 +389,13 @@ impl Node {
                 match fanout::query(router, rights, request.clone(), arrival, named).await {
                     refusal if refusal.wants.is_some() => {
                         let asked = (Scope::Across(rights, named), refusal);
-                        Box::pin(model_query::answer(router, &request, arrival.received, asked))
-                            .await
+                        Box::pin(model_query::answer(
+                            router,
+                            &request,
+                            (arrival.received, None),
+                            asked,
+                        ))
+                        .await
                     }
                     reply => reply,
                 }

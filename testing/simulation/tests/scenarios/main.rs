@@ -46,6 +46,7 @@ mod old_rosters;
 mod other_stores;
 mod outages;
 mod overloads;
+mod pages;
 mod parts;
 mod past;
 mod pools;

@@ -16,7 +16,7 @@ mod statistics;
 
 use freshet_format::{Damaged, packed};
 use freshet_model::request::NamespaceKeys;
-use freshet_model::{Answer, Id, Name, Output, Query, Scalar, Schema};
+use freshet_model::{Answer, Id, Name, Output, Profile, Query, Scalar, Schema};
 use freshet_vector::Bound;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,9 @@ pub struct Partial {
     totals: Totals,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     bound: Option<Bound>,
+    /// Empty unless the request asks for it.
+    #[serde(default, skip_serializing_if = "Profile::is_empty")]
+    pub profile: Profile,
 }
 
 /// What the partial answers of all the parts come to.
@@ -55,6 +58,7 @@ impl Partial {
     /// Adds the answer of other parts to one that began as the default. `query` may be bound to the
     /// `schema` of any part.
     pub fn merge(&mut self, other: Self, query: &Query, schema: &Schema) {
+        self.profile.merge(other.profile);
         match &query.output {
             Output::Rows { ranking, offset, limit, .. } => {
                 self.bound = self.bound.into_iter().chain(other.bound).reduce(Bound::least);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshet_format::{ReadError, Reader};
 use freshet_governor::release;
 use freshet_model::{
-    Field, Filter, Float, Id, Output, Projection, Query, Ranking, Row, Scalar, Score, Worth,
+    Field, Filter, Float, Id, Output, Phase, Projection, Query, Ranking, Row, Scalar, Score, Worth,
 };
 use freshet_vector::Bound;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,8 @@ use super::proximity::bounded_vector;
 use crate::query::Work;
 use crate::query::rows::Reading;
 use crate::query::scored::DocumentScorer;
-use crate::{Search, Snapshot};
+use crate::query::totals::Totals;
+use crate::{Profiler, Search, Snapshot};
 
 /// What a shortlist keeps of each row beside its id, with room to spare.
 const LISTED_ROW_BYTES: u64 = 128;
@@ -39,6 +40,7 @@ pub struct PartSearch {
     /// Those of `limit.per`.
     grouped: Vec<Field>,
     takes_bound: bool,
+    profiler: Option<Box<Profiler>>,
 }
 
 /// How a row's [`SortKey`]s are found.
@@ -75,7 +77,7 @@ impl PartSearch {
         if let Some(page) = page {
             page.includes_cursor = seat.follows_cursor;
         }
-        Self { search, part: seat.number, order, grouped, takes_bound }
+        Self { search, part: seat.number, order, grouped, takes_bound, profiler: None }
     }
 
     /// Has an approximate search keep within the [bound](Partial::bound) of another part, if there is one
@@ -90,6 +92,12 @@ impl PartSearch {
         self
     }
 
+    /// Has its partial answer hold a profile, if there is a `profiler`.
+    #[must_use]
+    pub fn profiled(self, profiler: Option<Profiler>) -> Self {
+        Self { profiler: profiler.map(Box::new), ..self }
+    }
+
     /// As [`Search::cost`].
     pub fn cost(&self) -> Duration {
         self.search.cost()
@@ -97,20 +105,36 @@ impl PartSearch {
 
     /// As [`Search::run`]. The shortlist stays with the part.
     pub fn run(&mut self, reader: &Reader) -> Result<(Partial, Shortlist), ReadError> {
+        self.profiler.iter_mut().for_each(|it| it.resume());
+        let (mut partial, shortlist) = match self.search.work {
+            Work::Aggregates(_) | Work::Groups(_) => {
+                self.profiler.iter_mut().try_for_each(|it| it.filter(&mut self.search, reader))?;
+                let totals = self.add_up(reader);
+                let groups = totals.as_ref().ok().map(|it| it.groups.len());
+                self.profiler.iter_mut().for_each(|it| it.lap(Phase::Aggregate, groups));
+                (Partial { totals: totals?, ..Partial::default() }, Shortlist::default())
+            }
+            _ => self.rank(reader)?,
+        };
+        self.profiler.iter_mut().for_each(|it| partial.profile = it.take());
+        Ok((partial, shortlist))
+    }
+
+    fn add_up(&mut self, reader: &Reader) -> Result<Totals, ReadError> {
         self.search.begin(reader)?;
         let Search { scope, work, .. } = &mut self.search;
         let totals = match work {
             Work::Aggregates(aggregates) => aggregates.totals(scope, reader),
             Work::Groups(groups) => groups.totals(scope, reader),
-            _ => return self.rank(reader),
+            _ => unreachable!("it has been seen to aggregate"),
         };
         let totals = totals.inspect_err(|_| scope.window.slide(reader))?;
         scope.window.release_kept();
-        Ok((Partial { totals, ..Partial::default() }, Shortlist::default()))
+        Ok(totals)
     }
 
     fn rank(&mut self, reader: &Reader) -> Result<(Partial, Shortlist), ReadError> {
-        let rows = self.search.run(reader)?.into_rows();
+        let rows = self.search.run_with(reader, self.profiler.as_deref_mut())?.into_rows();
         let hits = Vec::from_iter(rows.into_iter().zip(0..).map(|(row, at)| self.hit(row, at)));
         let ranking = match std::mem::replace(&mut self.search.work, Work::Nothing) {
             Work::Reading(reading) => Some(reading),
