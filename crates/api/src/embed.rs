@@ -7,8 +7,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use crate::json::{self, Elements, Object, as_text, count, inside_array, is_object, parse_part};
-use crate::like::Like;
+use crate::json::{self, Elements, Object, as_text, count, inside_array, parse_part};
 
 /// The option in which a node passes on the vector that it has had made.
 pub const MADE_VECTOR: &str = "$vector";
@@ -101,11 +100,8 @@ impl<'a> Embed<'a> {
     }
 }
 
-/// Reads what a query ranks the attribute `name` by. While that is only a text or examples, the vector is empty.
+/// Reads what a query ranks the attribute `name` by. While that is only a text, the vector is empty.
 pub fn parse_query_vector(name: &str, raw: &RawValue) -> Result<(Vector, VectorSource), Error> {
-    if is_object(raw) {
-        return Like::parse(name, raw).map(|_| (Vector([].into()), VectorSource::Awaited));
-    }
     if !is_embed(raw) {
         return Ok((json::query_vector(name, raw)?, VectorSource::Client));
     }

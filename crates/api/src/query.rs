@@ -7,9 +7,9 @@ use freshet_model::request::limits::{
 };
 use freshet_model::request::{
     Attributes, CursorRequest, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest,
-    Subquery, Trim,
+    Subquery, Trim, VectorSource,
 };
-use freshet_model::{ClusterShare, Error, Measure, Metric, refuse};
+use freshet_model::{ClusterShare, Error, Measure, Metric, Vector, refuse};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
@@ -21,6 +21,7 @@ use crate::fusion::Fusion;
 use crate::json::{
     self, Elements, Object, as_text, count, inside_array, is_object, parse_body, parse_part,
 };
+use crate::like::Like;
 use crate::limit::Limit;
 use crate::packed_vectors::pack_vectors;
 use crate::schema::{DistanceMetric, parse_recall_target};
@@ -428,7 +429,12 @@ fn parse_rank_by(raw: &RawValue) -> Result<RankBy, Error> {
             Ok(RankBy::Field { name: name.into(), descending: order == "desc" })
         }
         (Some(name), Some(method @ ("ANN" | "kNN")), [_, _, vector]) => {
-            let (vector, source) = parse_query_vector(name, vector)?;
+            let (vector, source) = match is_object(vector) {
+                true => {
+                    Like::parse(name, vector).map(|_| (Vector([].into()), VectorSource::Awaited))?
+                }
+                false => parse_query_vector(name, vector)?,
+            };
             Ok(RankBy::Nearest { name: name.into(), vector, exact: method == "kNN", source })
         }
         (None, _, [key, ..]) if inside_array(key).is_some() => parse_sort_keys(raw),

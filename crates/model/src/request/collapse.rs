@@ -3,13 +3,10 @@
 //! Whether a row stays depends on which better rows did, so no part of a search can decide it. A query therefore asks
 //! for more rows than it needs, each with its vector, and they are thinned once the answer is whole.
 
-use std::time::Duration;
-
 use freshet_governor::{hold, spend};
 
 use super::limits::{LEAST_CANDIDATES, MAX_CANDIDATES, MAX_DISTINCT_ROWS};
-use super::{OutputRequest, QueryRequest};
-use crate::{Answer, Computed, Error, Metric, Phase, QueryOutcome, Row, Tally, Vector, refuse};
+use crate::{Computed, Error, Metric, Row, Vector, refuse};
 
 /// Begins the name under which a query computes its rows' vectors for itself. No client can use it.
 pub const OWN_POINT: &str = "$point.";
@@ -91,38 +88,5 @@ impl Point {
             sum += ours.iter().zip(theirs).map(square).sum::<f64>();
             sum < distance
         })
-    }
-}
-
-/// What is left to do to the answers of a request: for each query that collapses, its number and its candidates.
-pub struct Collapsing(Vec<(usize, Collapse, usize)>);
-
-impl QueryRequest {
-    /// `None` unless one of its queries has `limit.distinct`.
-    pub fn collapsing(&self) -> Option<Collapsing> {
-        let all = self.0.iter().enumerate().filter_map(|(number, query)| {
-            let OutputRequest::Rows { limit, .. } = query.output else { return None };
-            Some((number, query.trim.as_ref()?.collapse?, limit))
-        });
-        Some(Collapsing(all.collect())).filter(|it| !it.0.is_empty())
-    }
-}
-
-impl Collapsing {
-    /// Thins the [finished](QueryRequest::finish) answers. `clock` times that for a profile.
-    pub fn apply(&self, mut outcome: QueryOutcome, clock: impl Fn() -> Duration) -> QueryOutcome {
-        for &(number, collapse, candidates) in &self.0 {
-            let Some(Answer::Rows(rows)) = outcome.answers.get_mut(number) else { continue };
-            let (may_have_more, began) = (rows.len() == candidates, clock());
-            *rows = collapse.cut(std::mem::take(rows).into_iter(), OWN_POINT);
-            if let Some(profile) = outcome.notes.as_mut().and_then(|it| it.profile.as_mut()) {
-                let tally = Tally::of_run(rows.len(), clock() - began);
-                profile.add((Phase::Collapse, Some(number)), tally);
-            }
-            if may_have_more && rows.len() < collapse.limit {
-                outcome.notes.get_or_insert_default().lacks_candidates = true;
-            }
-        }
-        outcome
     }
 }

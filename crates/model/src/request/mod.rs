@@ -7,6 +7,7 @@
 mod aggregate;
 mod binder;
 mod collapse;
+mod collapsing;
 mod computed;
 mod declaration;
 pub(crate) mod derived;
@@ -35,14 +36,15 @@ mod vector;
 mod write;
 
 pub use aggregate::{AggregateRequest, GroupKey, GroupRequest, PerGroup};
-pub use collapse::{Collapse, Collapsing, OWN_POINT};
+pub use collapse::{Collapse, OWN_POINT};
+pub use collapsing::Collapsing;
 pub use computed::ComputeRequest;
 pub use declaration::{Declaration, DeclaredType, EmbedDeclaration};
 pub use embedding::{EMBED, EmbedTarget, Supplied, VectorSource};
 pub use expression::{Expression, Operand, SelectRequest};
 pub use joint::JointSchema;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
-pub use naming::NamespaceKeys;
+pub use naming::{NamespaceKeys, put_namespace};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
     Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery, Trim,

@@ -27,22 +27,23 @@ pub struct NamespaceKeys {
     pub is_grouped: bool,
 }
 
-impl QueryRequest {
-    /// Makes it the request for the namespace `name`. If it spoke of `$namespace` at all, this gives each query's keys.
-    pub fn put_namespace(&mut self, name: &Name) -> Result<Option<Vec<NamespaceKeys>>, Error> {
-        let text = ValueType { element: ScalarType::String, array: false };
-        let attribute = Attribute { regex: true, fuzzy: true, ..Attribute::new(STAND_IN, text) };
-        let schema = Schema::new(ScalarType::Uint, Vec::new(), vec![attribute]);
-        // As in binding, probes only repeat the others' patterns.
-        let [own, of_probes] = [(); 2].map(|()| Binder::new(&schema, Purpose::Query));
-        let mut naming = Naming { name: name.as_str().into(), binder: &own, is_used: false };
-        let mut keys = Vec::new();
-        for query in &mut self.0 {
-            naming.binder = if query.is_probe { &of_probes } else { &own };
-            keys.push(naming.query(query)?);
-        }
-        Ok(naming.is_used.then_some(keys))
+/// Makes `request` the one for the namespace `name`. If it spoke of `$namespace` at all, this gives each query's keys.
+pub fn put_namespace(
+    request: &mut QueryRequest,
+    name: &Name,
+) -> Result<Option<Vec<NamespaceKeys>>, Error> {
+    let text = ValueType { element: ScalarType::String, array: false };
+    let attribute = Attribute { regex: true, fuzzy: true, ..Attribute::new(STAND_IN, text) };
+    let schema = Schema::new(ScalarType::Uint, Vec::new(), vec![attribute]);
+    // As in binding, probes only repeat the others' patterns.
+    let [own, of_probes] = [(); 2].map(|()| Binder::new(&schema, Purpose::Query));
+    let mut naming = Naming { name: name.as_str().into(), binder: &own, is_used: false };
+    let mut keys = Vec::new();
+    for query in &mut request.0 {
+        naming.binder = if query.is_probe { &of_probes } else { &own };
+        keys.push(naming.query(query)?);
     }
+    Ok(naming.is_used.then_some(keys))
 }
 
 struct Naming<'a> {

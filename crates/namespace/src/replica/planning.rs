@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_governor::{UNCHARGED_REQUEST_BYTES, within};
 use freshet_host::Lane;
-use freshet_model::request::QueryRequest;
+use freshet_model::request::{QueryRequest, put_namespace};
 use freshet_model::{Error, Name, Query};
 use freshet_search::{Search, Snapshot};
 
@@ -42,7 +42,7 @@ pub(crate) async fn named<'a>(
     let Some(name) = name.cloned() else { return Ok(Cow::Borrowed(request)) };
     let mut request = request.clone();
     // It may have patterns to compile.
-    let put = move || request.put_namespace(&name).map(|_| request);
+    let put = move || put_namespace(&mut request, &name).map(|_| request);
     Box::pin(context.host.compute(Lane::Query, put)).await.map(Cow::Owned)
 }
 

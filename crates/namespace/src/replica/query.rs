@@ -200,7 +200,9 @@ impl Replica {
             let mut profiler = Profiler::new(index, self.context.host.stopwatch());
             let (lane, replica) = (lane_for(search.cost()), self.clone());
             let step = move |reader: &_| {
-                replica.usage.timed(&replica.context.host, || profiler.run(&mut search, reader))
+                replica
+                    .usage
+                    .timed(&replica.context.host, || search.run_profiled(reader, &mut profiler))
             };
             let (answer, steps) = loader.run(Some(lane), step).await?;
             Account::note_step();

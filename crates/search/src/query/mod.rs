@@ -34,8 +34,8 @@ use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
 use freshet_model::{
-    Answer, Document, Field, Filter, Grouping, Output, Phase, Projection, Query, Ranking, Row,
-    Vectors,
+    Answer, Document, Field, Filter, Grouping, Output, Phase, Profile, Projection, Query, Ranking,
+    Row, Vectors,
 };
 
 use self::aggregate::Aggregates;
@@ -95,6 +95,19 @@ enum Work {
     Computing(Box<(Computing, Search, Option<Vec<Row>>)>),
     /// No rows are asked for, or the namespace has no vectors to rank.
     Nothing,
+}
+
+impl Work {
+    /// What a profile calls it. The searches within it take their own laps.
+    fn phase(&self) -> Option<Phase> {
+        match self {
+            Self::Reading(_) => Some(Phase::Read),
+            Self::Aggregates(_) | Self::Groups(_) => Some(Phase::Aggregate),
+            Self::Computing(work) if work.2.is_some() => Some(Phase::Compute),
+            Self::Computing(_) | Self::Staged(_) | Self::Nothing => None,
+            _ => Some(Phase::Rank),
+        }
+    }
 }
 
 impl Search {
@@ -304,20 +317,28 @@ impl Search {
         self.run_with(reader, None)
     }
 
+    /// The same, with the profile once it has ended.
+    pub fn run_profiled(
+        &mut self,
+        reader: &Reader,
+        profiler: &mut Profiler,
+    ) -> Result<(Answer, Profile), ReadError> {
+        profiler.resume();
+        Ok((self.run_with(reader, Some(profiler))?, profiler.take()))
+    }
+
     fn run_with(
         &mut self,
         reader: &Reader,
         mut profiler: Option<&mut Profiler>,
     ) -> Result<Answer, ReadError> {
-        if let Some(profiler) = &mut profiler {
-            profiler.filter(self, reader)?;
-        }
-        let answer = self.begin(reader).and_then(|()| {
-            let answer = self.advance(reader, profiler.as_deref_mut());
-            answer.inspect_err(|_| self.scope.window.slide(reader))
-        });
-        if let Some(profiler) = profiler {
-            profiler.leave(&self.work, answer.as_ref().ok());
+        self.begin(reader, profiler.as_deref_mut())?;
+        let answer = self.advance(reader, profiler.as_deref_mut());
+        let answer = answer.inspect_err(|_| self.scope.window.slide(reader));
+        if let Some(profiler) = profiler
+            && let Some(phase) = self.work.phase()
+        {
+            profiler.lap(phase, answer.as_ref().ok().map(Answer::count));
         }
         answer.inspect(|_| self.scope.window.release_kept())
     }
@@ -345,7 +366,10 @@ impl Search {
     }
 
     /// Before the first round, has any idle cores do the work that each segment needs by itself.
-    fn begin(&mut self, reader: &Reader) -> Result<(), ReadError> {
+    fn begin(&mut self, reader: &Reader, profiler: Option<&mut Profiler>) -> Result<(), ReadError> {
+        if let Some(profiler) = profiler.filter(|_| !self.has_begun) {
+            profiler.filter(&mut self.scope, reader)?;
+        }
         if std::mem::replace(&mut self.has_begun, true) {
             return Ok(());
         }

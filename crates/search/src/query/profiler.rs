@@ -6,10 +6,9 @@
 use std::time::Duration;
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_model::{Answer, Phase, Profile, Tally};
+use freshet_model::{Phase, Profile, Tally};
 
 use super::scope::Scope;
-use super::{Search, Work};
 
 /// See the module.
 pub struct Profiler {
@@ -26,17 +25,6 @@ impl Profiler {
     pub fn new(query: usize, clock: impl Fn() -> Duration + Send + 'static) -> Self {
         let (last_lap, waiting, profile) = Default::default();
         Self { clock: Box::new(clock), query, last_lap, waiting, profile }
-    }
-
-    /// As [`Search::run`], with the profile once that has ended.
-    pub fn run(
-        &mut self,
-        search: &mut Search,
-        reader: &Reader,
-    ) -> Result<(Answer, Profile), ReadError> {
-        self.resume();
-        let answer = search.run_with(reader, Some(self))?;
-        Ok((answer, self.take()))
     }
 
     pub(super) fn take(&mut self) -> Profile {
@@ -65,29 +53,14 @@ impl Profiler {
             .add((phase, Some(self.query)), rows.map_or(stopped, |it| Tally::of_run(it, time)));
     }
 
-    /// Finds the matching rows before anything else, where a search would find them as it goes.
-    pub(super) fn filter(&mut self, search: &mut Search, reader: &Reader) -> Result<(), ReadError> {
-        let scope = &mut search.scope;
-        if scope.filter.is_none() || search.has_begun {
+    /// Finds the matching rows, which a search would otherwise find as it goes.
+    pub(super) fn filter(&mut self, scope: &mut Scope, reader: &Reader) -> Result<(), ReadError> {
+        if scope.filter.is_none() {
             return Ok(());
         }
         let matches = count_matches(scope, reader).inspect_err(|_| scope.window.slide(reader));
         self.lap(Phase::Filter, matches.as_ref().ok().copied());
         matches.map(drop)
-    }
-
-    /// `work` has stopped or ended. The searches within it have taken their own laps.
-    pub(super) fn leave(&mut self, work: &Work, answer: Option<&Answer>) {
-        let phase = match work {
-            Work::Nearest(..) | Work::Ordered(..) | Work::Scored(..) | Work::Resuming(..) => {
-                Phase::Rank
-            }
-            Work::Reading(_) => Phase::Read,
-            Work::Aggregates(_) | Work::Groups(_) => Phase::Aggregate,
-            Work::Computing(work) if work.2.is_some() => Phase::Compute,
-            Work::Computing(_) | Work::Staged(_) | Work::Nothing => return,
-        };
-        self.lap(phase, answer.map(Answer::count));
     }
 }
 

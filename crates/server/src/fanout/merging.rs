@@ -18,7 +18,6 @@ use freshet_namespace::{Found, Task};
 use freshet_search::{Hit, Merged, Partial, Statistics};
 
 use super::narrowing::narrowed;
-use super::run::Plan;
 use crate::step::{Done, Handle, Opened, OwnSchema, Step};
 
 /// Decoded, a byte of a schema or of a partial answer may come to this many.
@@ -60,13 +59,17 @@ struct Part {
 }
 
 impl Merging {
-    pub fn new(plan: &Plan, memory: Arc<Reservation>) -> Self {
-        let (request, names) = (plan.request.clone(), plan.shown_names.clone());
+    pub fn new(
+        request: Arc<QueryRequest>,
+        names: Vec<Name>,
+        namespace_keys: Option<Vec<NamespaceKeys>>,
+        memory: Arc<Reservation>,
+    ) -> Self {
         Self {
             partials: request.0.iter().map(|_| Partial::default()).collect(),
             request,
             names,
-            namespace_keys: plan.namespace_keys.clone(),
+            namespace_keys,
             memory,
             parts: BTreeMap::new(),
             schemas: BTreeMap::new(),

@@ -18,8 +18,8 @@ use std::sync::Arc;
 use freshet_api::{self as api, ListRequest, QueryAcross, Selection};
 use freshet_governor::Pool;
 use freshet_host::{Lane, Share};
-use freshet_model::request::excerpt;
 use freshet_model::request::limits::MAX_QUERIED_NAMESPACES;
+use freshet_model::request::{Collapsing, excerpt, put_namespace};
 use freshet_model::{Error, Name};
 use http::StatusCode;
 
@@ -73,7 +73,7 @@ async fn answer(
     let template = Request { body: query.into(), gzipped: false, accepts_gzip: false, ..request };
     let parse = |body: &[u8]| {
         let (mut request, options) = api::parse_query(body)?;
-        Ok((request.put_namespace(&placeholder())?, request, options))
+        Ok((put_namespace(&mut request, &placeholder())?, request, options))
     };
     let ((namespace_keys, request, options), parsed) = owner.parse(&template, parse).await?;
     // A probe has none.
@@ -133,7 +133,7 @@ async fn answer(
         (None, _) => merging::outcome_of_nothing(&plan.request),
     };
     plan.request.finish(&mut outcome.answers)?;
-    if let Some(collapsing) = plan.request.collapsing() {
+    if let Some(collapsing) = Collapsing::of(&plan.request) {
         let (memory, clock) = (memory.clone(), host.stopwatch());
         let collapse = move || memory.cover(|| collapsing.apply(outcome, clock));
         outcome = host.compute(Lane::Query, collapse).await.map_err(Error::from)?;

@@ -112,12 +112,14 @@ impl<'a> Run<'a> {
 
     /// `None` if none of the namespaces exists.
     pub async fn answer(mut self) -> Result<Option<QueryOutcome>, Setback> {
-        let Plan { names, template, .. } = self.plan;
+        let Plan { request, names, shown_names, namespace_keys, template, .. } = self.plan;
         let (Router { owner, fanout_turns, .. }, width) =
             (self.router, self.width(template.body.len()));
         let turn = fanout_turns.take(&owner.host, template.tenant, width).await;
         *self.turn.get_mut() = turn.map_err(|refusal| Setback::Refused(refusal.into()))?;
-        let merging = Box::new(Merging::new(self.plan, self.memory.clone()));
+        let (shown_names, keys) = (shown_names.clone(), namespace_keys.clone());
+        let merging =
+            Box::new(Merging::new(request.clone(), shown_names, keys, self.memory.clone()));
 
         let began = owner.host.now();
         let first = |part| (part, Task::CountOrSearch(self.seats(part)));
@@ -132,7 +134,7 @@ impl<'a> Run<'a> {
         let mut merging =
             self.take_steps(merging, unsearched.into_iter().map(again).collect()).await?;
 
-        let is_profiled = self.plan.request.is_profiled();
+        let is_profiled = request.is_profiled();
         if is_profiled && merging.counted_parts().next().is_some() {
             let tally = Tally::of_run(0, owner.host.now() - began);
             merging.profile.add((Phase::CountWords, None), tally);

@@ -16,8 +16,8 @@ use freshet_api as api;
 use freshet_cluster::{Cluster, Incarnation, Standing};
 use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, apart};
-use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
+use freshet_model::request::{Collapsing, QueryRequest};
 use freshet_model::{Error, PurgeChange};
 use freshet_namespace::{Call, Failure, Identity, Presence};
 use freshet_ownership::{Namespaces, ReplicaSet};
@@ -237,7 +237,7 @@ impl Owner {
             self.namespaces.query(call, query).await?
         };
         query.finish(&mut outcome.answers)?;
-        if let Some(collapsing) = query.collapsing() {
+        if let Some(collapsing) = Collapsing::of(query) {
             let clock = self.host.stopwatch();
             outcome =
                 apart(|| self.host.compute(Lane::Query, move || collapsing.apply(outcome, clock)))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use freshet_api as api;
 use freshet_host::Host;
+use freshet_model::request::Collapsing;
 use freshet_model::{Error, Name};
 use freshet_namespace::{Call, Failure, QueryText};
 use freshet_server::Node;
@@ -77,7 +78,7 @@ async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16
     let (status, reply) = match node.namespaces().query_follower(&call, &request).await {
         Ok(mut outcome) => {
             request.finish(&mut outcome.answers).expect("nothing overflows");
-            if let Some(collapsing) = request.collapsing() {
+            if let Some(collapsing) = Collapsing::of(&request) {
                 outcome = collapsing.apply(outcome, host.stopwatch());
             }
             let timing = api::Timing::default();

@@ -108,7 +108,7 @@ impl PartSearch {
         self.profiler.iter_mut().for_each(|it| it.resume());
         let (mut partial, shortlist) = match self.search.work {
             Work::Aggregates(_) | Work::Groups(_) => {
-                self.profiler.iter_mut().try_for_each(|it| it.filter(&mut self.search, reader))?;
+                self.search.begin(reader, self.profiler.as_deref_mut())?;
                 let totals = self.add_up(reader);
                 let groups = totals.as_ref().ok().map(|it| it.groups.len());
                 self.profiler.iter_mut().for_each(|it| it.lap(Phase::Aggregate, groups));
@@ -121,7 +121,6 @@ impl PartSearch {
     }
 
     fn add_up(&mut self, reader: &Reader) -> Result<Totals, ReadError> {
-        self.search.begin(reader)?;
         let Search { scope, work, .. } = &mut self.search;
         let totals = match work {
             Work::Aggregates(aggregates) => aggregates.totals(scope, reader),
