@@ -119,4 +119,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A cold query read the ids that settle a tie at the end of its page, and only then the page. | It took one or two more round trips. | `freshet bench cold-keywords` | `a_tie_at_the_end_of_a_cold_page_costs_no_further_round` |
 | A claim that failed late, on a node that followed the namespace, left the cache listing the segments of the older head that it had read. | Deleted rows stayed on that follower's cache disk until the namespace next changed. | Simulation: seed 200042238 | `a_claim_that_fails_late_leaves_no_dead_segment_on_the_disk_of_a_follower`, in `caches.rs` |
 | Every merge that was lost doubled the pause of a job that was set aside, even if it had been under way before that pause began. | A few seconds of bad network stopped a namespace's merges for four minutes, past its purge deadline. | Simulation: 3 seeds in 97,000, such as 300097805 | `a_kind_of_job_that_keeps_being_lost_is_set_aside_for_ever_longer_and_the_other_goes_on`, in `schedule.rs` |
-| A process that was ending proposed its own end to a roster that no longer named it as a sponsor or as sponsored. The change had no effect, so the roster's writer proposed it again without yielding. | A thread spun until the process left. The simulation has one thread, and hung. | Simulation: seed 1799568799088 | None but that seed, which the fixed seeds do not include |
+| A process that was ending proposed its own end to a roster that no longer named it as a sponsor or as sponsored. The change had no effect, so the roster's writer proposed it again without yielding. | A thread spun until the process left. The simulation has one thread, and hung. | Simulation: seed 1799568799088 | `a_process_that_no_record_names_leaves_once_its_marks_are_raised` |
