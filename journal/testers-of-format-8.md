@@ -30,6 +30,6 @@ They found their faults where two features meet, as earlier testers did. Their b
 | A branch across tenants shows its source's name, and in the shared space its id | `parent` is not held against the key's rights | It is shown only to keys that reach the parent |
 | A node with no peer gives a 202 with one copy of the body | Every offer failed, which counts as having no peer | [Fixed](bugs/one_copy_of_a_body.md) |
 | Rotating a key that allowed overlap, without that flag, closes its prefix to others | The flag was not carried over | [It is now](bugs/rotation_closes_shared_prefix.md) |
-| A folder that is renamed under `serve` is made again, and the next start advises `adopt` | Writes create their parents | **Open** |
+| A folder that is renamed under `serve` is made again, and the next start advises `adopt` | Writes create their parents | Fixed later: a folder that has existed is never made again, and its requests fail |
 | A second fetch of a refused body over 1 KiB gets an unknown outcome, and a keyed 400 from parsing is not final | Neither leaves a receipt | [Fixed](bugs/refused_body_told_unknown.md). The same bytes get the same 400 |
 | Usage was 5.5% short in one run with pauses, at a load of 160. Four others were within 0.3% | Not found. Perhaps the 3 s allowed for a stopping node's last save | **Open** |

@@ -17,6 +17,7 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -50,13 +51,14 @@ pub fn is_partial_file(key: &str) -> bool {
 pub struct FolderStore {
     root: Arc<Path>,
     layout: Layout,
+    has_existed: Arc<AtomicBool>,
 }
 
 impl FolderStore {
     /// The archive in `folder`.
     pub fn new(folder: &Path) -> io::Result<Self> {
         let root = PathBuf::from_iter(std::path::absolute(folder)?.components()).into();
-        Ok(Self { root, layout: Layout::Archive })
+        Ok(Self { root, layout: Layout::Archive, has_existed: Arc::default() })
     }
 
     /// The store of a running cluster, whose processes may all use it at once.
@@ -75,8 +77,16 @@ impl FolderStore {
         &self,
         work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Result<T, StoreError> {
-        let root = self.root.clone();
-        let done = tokio::task::spawn_blocking(move || work(&root)).await;
+        let (root, has_existed) = (self.root.clone(), self.has_existed.clone());
+        let done = tokio::task::spawn_blocking(move || {
+            // Otherwise it would pass for an empty store, and the next PUT would make a second one.
+            let exists = root.try_exists()?;
+            if has_existed.fetch_or(exists, Relaxed) && !exists {
+                return Err(io::Error::other("the folder has been moved or removed while in use"));
+            }
+            work(&root)
+        });
+        let done = done.await;
         done.unwrap_or_else(|panic| Err(io::Error::other(panic))).map_err(|error| {
             let reason = format!("{}: {error}", self.root.display());
             match error.kind() {

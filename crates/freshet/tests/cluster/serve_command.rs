@@ -143,6 +143,25 @@ async fn a_folder_is_for_one_server_at_a_time_and_can_be_moved() {
 }
 
 #[tokio::test]
+async fn a_folder_that_is_moved_under_its_server_is_not_made_again() {
+    let folder = Folder::new();
+    let [folder, old, new] = ["", "old", "new"].map(|it| folder.0.path().join(it));
+    let mut server = serve(&folder, "old").await;
+    server.write("cases", 1).await;
+    std::fs::rename(&old, &new).unwrap();
+    assert_eq!(server.client.write("other", &row(2)).await.unwrap().status, 503);
+    assert!(!old.exists());
+    std::fs::rename(&new, &old).unwrap();
+    server.write("cases", 3).await;
+
+    std::fs::rename(&old, &new).unwrap();
+    server.child.kill().await.unwrap();
+    let server = serve(&folder, "new").await;
+    assert_eq!(server.ids("cases").await, [1, 3]);
+    server.stop().await;
+}
+
+#[tokio::test]
 #[ignore = "needs `unshare`, and the right to use it"]
 async fn a_drive_that_rows_have_filled_still_takes_deletions() {
     let folder = Folder::new();
