@@ -60,3 +60,10 @@ The store keeps half of that from large objects, so that a merge cannot take the
 
 The locks that show a process's end lay in the cache folder, which may be lost at any time. They now lie in `--data`.
 Both have a test on real processes, under `unshare`. Neither was run without its fix.
+
+## The console's page for a namespace
+
+A newcomer clicked a namespace and saw nothing happen, since the rows appeared below the window. Scrolling there would have mended that alone. A page of its own also has room for the schema and the slow queries, and its address can be sent to a colleague.
+
+Idle namespaces come from the list call with `include=usage`, which opens none. Putting them in the status would have listed the bucket each second for each open browser.
+Slow queries are kept by the node that the client called, which already has their stages for the audit log. Keeping them at the owner would have missed the time of the hop and of refusals.

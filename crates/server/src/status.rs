@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_cluster::{Cluster, Member, Role, View, Wire};
 use freshet_host::Host;
+use freshet_model::request::format_datetime;
 use freshet_ownership::Status;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use serde_json::{Value, json};
 
 use crate::forward::Message;
 use crate::meters::Recent;
+use crate::records::SlowQuery;
 
 /// A member that takes longer is shown as not reporting.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,6 +25,8 @@ const MAX_NAMESPACES_REPORTED: usize = 1_000;
 pub(crate) struct Report {
     load: Load,
     namespaces: Vec<Status>,
+    #[serde(default)]
+    slow_queries: Vec<SlowQuery>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,7 +63,11 @@ pub(crate) struct Traffic {
 impl Wire for Report {}
 
 impl Report {
-    pub(crate) fn new(traffic: Traffic, mut namespaces: Vec<Status>) -> Self {
+    pub(crate) fn new(
+        traffic: Traffic,
+        mut namespaces: Vec<Status>,
+        slow_queries: Vec<SlowQuery>,
+    ) -> Self {
         let load = Load {
             traffic,
             open_namespaces: namespaces.len(),
@@ -69,7 +77,7 @@ impl Report {
         let weight = |status: &Status| (status.size.unindexed_bytes, status.size.logical_bytes);
         namespaces.sort_by_key(|status| (Reverse(weight(status)), status.name.clone()));
         namespaces.truncate(MAX_NAMESPACES_REPORTED);
-        Self { load, namespaces }
+        Self { load, namespaces, slow_queries }
     }
 }
 
@@ -85,6 +93,7 @@ pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
     };
     let reports = join_all(view.roster.members.iter().map(ask)).await;
     let (mut nodes, mut indexers, mut namespaces) = (Vec::new(), Vec::new(), Vec::new());
+    let mut slow_queries = Vec::new();
     for (member, report) in view.roster.members.iter().zip(&reports) {
         let line = describe_member(&view, member, report.as_ref().map(|report| &report.load));
         if member.role == Role::Node {
@@ -94,6 +103,8 @@ pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
         }
         let owned = report.iter().flat_map(|report| &report.namespaces);
         namespaces.extend(owned.map(|status| describe_namespace(member, status, &view)));
+        let slow = report.iter().flat_map(|report| &report.slow_queries);
+        slow_queries.extend(slow.map(|query| describe_slow_query(member, query)));
     }
     let unfenced = view.roster.unfenced().filter_map(|it| view.roster.former_member(it.node));
     let status = json!({
@@ -102,6 +113,7 @@ pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
         "indexers": indexers,
         "unfenced": Vec::from_iter(unfenced.map(|it| describe_member(&view, it, None))),
         "namespaces": namespaces,
+        "slow_queries": slow_queries,
     });
     status.to_string().into_bytes()
 }
@@ -144,5 +156,17 @@ fn describe_namespace(owner: &Member, status: &Status, view: &View) -> Value {
         "backlog_bytes": status.size.unindexed_bytes,
         "cache": status.cache,
         "recall": freshet_api::describe_recall(&status.recall),
+    })
+}
+
+fn describe_slow_query(entrance: &Member, query: &SlowQuery) -> Value {
+    let stages = query.stages.iter().flat_map(|it| it.milliseconds());
+    json!({
+        "namespace": query.namespace,
+        "node": entrance.name,
+        "time": format_datetime(query.time).to_string(),
+        "status": query.status,
+        "total_ms": query.took.as_micros() as f64 / 1e3,
+        "stages": Value::from_iter(stages),
     })
 }

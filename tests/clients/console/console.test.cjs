@@ -72,6 +72,56 @@ scenario("nodes, namespaces and latency follow the cluster", async (page) => {
   assert.match(await page.getAttribute("#queries-chart path.p99_ms", "d"), /^M[\d.]+ [\d.]+/);
 });
 
+scenario("a click opens a namespace's page in view, and the back button returns", async (page) => {
+  await page.setViewportSize({ width: 1280, height: 720 });
+  await browse(page, "leases");
+  assert.equal(await page.isVisible("#nodes"), false);
+  assert.ok((await page.locator("#results td").first().boundingBox()).y < 720);
+  await page.locator("#schema").getByText("title").waitFor();
+  assert.deepEqual((await cells(page, "#schema")).slice(1).map((row) => row.slice(0, 2).join()).sort(), ["id,uint", "title,string", "vector,[2]f32"]);
+  assert.match(await page.textContent("#facts"), /^Rows3Size.*Ownernode-\d$/);
+  await page.reload();
+  await signIn(page);
+  await page.locator("#results").getByText("lease 2").waitFor();
+  await page.goBack();
+  await page.waitForSelector("#nodes");
+  assert.equal(await page.isVisible("#results"), false);
+});
+
+scenario("idle namespaces are listed by their prefix, a page at a time", async (page) => {
+  const names = Array.from({ length: 105 }, (_, number) => `matter-${1000 + number}`);
+  for (let first = 0; first < names.length; first += 15) {
+    await Promise.all(names.slice(first, first + 15).map((name) => post(name, { upsert_rows: [{ id: 1 }, { id: 2 }] })));
+  }
+  // A namespace takes minutes to fall idle, and then the status lacks it.
+  await page.route("**/admin/status", async (route) => {
+    const response = await route.fetch();
+    const status = await response.json();
+    await route.fulfill({ response, json: { ...status, namespaces: status.namespaces.filter(({ name }) => name === names[0]) } });
+  });
+  await signIn(page);
+  await page.fill("#filter", "matter-");
+  await page.getByText("99 so far whose names begin with “matter-”.").waitFor();
+  await page.click("#idle-more");
+  await page.getByText("104 whose names").waitFor();
+  assert.deepEqual((await cells(page, "#idle")).slice(1).map(([name]) => name), names.slice(1));
+  await page.getByRole("button", { name: names[104] }).click();
+  await page.locator("#outcome").getByText("2 rows").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+scenario("a namespace's slow queries are shown with their longest steps", async (page) => {
+  const query = { node: "node-0", time: "2027-01-02T03:04:05.000000000Z", status: 200, total_ms: 612.3, stages: { cpu_ms: 9, bucket_ms: 600, disk_ms: 0 } };
+  await page.route("**/admin/status", async (route) => {
+    const response = await route.fetch();
+    const slow_queries = ["leases", "other"].map((namespace) => ({ namespace, ...query }));
+    await route.fulfill({ response, json: { ...(await response.json()), slow_queries } });
+  });
+  await browse(page, "leases");
+  assert.deepEqual((await cells(page, "#slow")).slice(1), [["2027-01-02 03:04:05 UTC", "200", "612 ms", "bucket 600, cpu 9"]]);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 scenario("a node that is not fenced is shown with the command that fences it", async (page) => {
   await page.route("**/admin/status", async (route) => {
     const response = await route.fetch();

@@ -1,7 +1,7 @@
-// Puts made-up data and a light load on the cluster, and saves a picture of the console.
+// Puts made-up data and a light load on the cluster, and saves pictures of the console and of a namespace's page.
 // After `scripts/test console`, run:
 //   FRESHET_TEST_CHROMIUM=$(which chromium) NODE_PATH=target/tools/browser/node_modules \
-//     tests/clients/run target/release/freshet --latency 100-200 -- node tests/clients/console/screenshot.cjs docs/console.png
+//     tests/clients/run target/release/freshet --latency 100-200 -- node tests/clients/console/screenshot.cjs docs/console.png docs/console-namespace.png
 const { setTimeout: sleep } = require("node:timers/promises");
 const { urls, launch, signIn, post } = require("./browser.cjs");
 
@@ -34,13 +34,12 @@ async function main() {
   const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
   await page.goto(`${urls[0]}/console`);
   await signIn(page);
-  await page.fill("#query-namespace", names[0]);
-  const fields = Object.entries(query(6)).map(([name, value]) => `  "${name}": ${JSON.stringify(value)}`);
-  await page.fill("#query-body", `{\n${fields.join(",\n")}\n}`);
   await sleep(60_000);
-  await page.click("#query button");
-  await page.waitForSelector("#results table");
   await page.screenshot({ path: process.argv[2], fullPage: true });
+  await page.getByRole("button", { name: names[0] }).click();
+  await page.getByRole("button", { name: "Find similar" }).first().click();
+  await page.locator("#results").getByText("$dist").waitFor();
+  await page.screenshot({ path: process.argv[3], fullPage: true });
   await browser.close();
   process.exit();
 }

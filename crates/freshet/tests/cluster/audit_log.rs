@@ -161,6 +161,13 @@ async fn a_slow_query_is_logged_with_the_times_of_its_reply_also_after_the_file_
     let log = once_logged(&file, json!({"slow": true, "status": 200})).await;
     let record = log.last().unwrap();
     assert!(record["cpu_ms"].as_f64() > Some(0.0), "{record}");
+    let status = client.get("/admin/status").await.unwrap().ok().unwrap();
+    let shown = status["slow_queries"].as_array().unwrap().last().unwrap();
+    assert_eq!(
+        [&shown["namespace"], &shown["total_ms"]],
+        [&record["namespace"], &record["total_ms"]]
+    );
+    assert_eq!(shown["stages"]["cpu_ms"], record["cpu_ms"]);
     for stage in ["freshness_wait_ms", "queue_ms", "cpu_ms", "disk_ms", "bucket_ms", "restarts"] {
         assert_eq!(times[stage], record[stage].as_f64().unwrap().round() as u64, "{stage}");
     }

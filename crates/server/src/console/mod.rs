@@ -19,8 +19,13 @@ use sha2::{Digest, Sha256};
 pub(crate) const PATH: &str = "/console";
 
 const STYLE: &str = include_str!("style.css");
-const SCRIPT: &str =
-    concat!(include_str!("page.js"), include_str!("status.js"), include_str!("query.js"));
+const SCRIPT: &str = concat!(
+    include_str!("page.js"),
+    include_str!("status.js"),
+    include_str!("query.js"),
+    include_str!("idle.js"),
+    include_str!("namespace.js")
+);
 
 static PAGE: LazyLock<String> = LazyLock::new(|| {
     include_str!("page.html").replace("/* style */", STYLE).replace("/* script */", SCRIPT)

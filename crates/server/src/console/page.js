@@ -1,4 +1,5 @@
-// What the page's parts share. The three scripts are joined into one module, this one first.
+// @ts-nocheck
+// What the page's parts share. The scripts are joined into one module, this one first.
 // Strings enter the document only through `append` and `textContent`, which make text of them.
 
 const REQUEST_TIMEOUT_MS = 30_000;

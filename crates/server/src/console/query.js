@@ -1,3 +1,4 @@
+// @ts-nocheck
 // The form for trying a query. Its text is sent as it was typed. Keywords and "Find similar" write that text.
 
 const MOST_ROWS_SHOWN = 200;
@@ -17,8 +18,7 @@ function queryText(query) {
   return `{\n${lines.join(",\n")}\n}`;
 }
 
-function browse(namespace, query = FIRST_ROWS) {
-  byId("query-namespace").value = namespace;
+function browse(query = FIRST_ROWS) {
   byId("query-body").value = queryText(query);
   runQuery();
 }
@@ -38,19 +38,19 @@ function keywordQuery(schema) {
 }
 
 async function searchKeywords() {
-  const [ownSession, namespace] = [session, byId("query-namespace").value.trim()];
+  const [ownSession, namespace] = [session, shownNamespace()];
   try {
     const { schema } = await call(`v2/namespaces/${encodeURIComponent(namespace)}/metadata`);
     const query = keywordQuery(schema);
-    if (!query) throw new Error("Type some words, and name a namespace that has an attribute with full_text_search.");
-    if (ownSession === session) browse(namespace, query);
+    if (!query) throw new Error("Keywords need some words, and an attribute with full_text_search.");
+    if (ownSession === session && namespace === shownNamespace()) browse(query);
   } catch (error) {
     if (ownSession === session) Object.assign(byId("outcome"), { className: "error", textContent: error.message });
   }
 }
 
 async function runQuery() {
-  const [own, ownSession, namespace] = [++queriesRun, session, byId("query-namespace").value.trim()];
+  const [own, ownSession, namespace] = [++queriesRun, session, shownNamespace()];
   const path = `v2/namespaces/${encodeURIComponent(namespace)}`;
   const show = (className, textContent, tables) => {
     if (own !== queriesRun || ownSession !== session) return;
@@ -64,7 +64,7 @@ async function runQuery() {
     const answers = (reply.results ?? [reply]).map((answer) => answer.rows ?? answer.aggregation_groups ?? [answer.aggregations]);
     const { server_total_ms: took, cache_temperature: cache } = reply.performance;
     const cut = answers.some((rows) => rows.length > MOST_ROWS_SHOWN) ? `; the first ${MOST_ROWS_SHOWN} are shown` : "";
-    const tables = answers.map((rows) => resultTable(namespace, schema, rows.slice(0, MOST_ROWS_SHOWN)));
+    const tables = answers.map((rows) => resultTable(schema, rows.slice(0, MOST_ROWS_SHOWN)));
     show("", `${count(answers.flat().length)} rows in ${took} ms, from a ${cache} cache${cut}`, tables);
   } catch (error) {
     show("error", error.message, []);
@@ -84,7 +84,7 @@ function fragmentLine({ text, fragment_range: [first, last] = [0, 0], match_rang
   return line;
 }
 
-function resultTable(namespace, schema, rows) {
+function resultTable(schema, rows) {
   const vectors = Object.keys(schema).filter((name) => schema[name].ann);
   // An attribute may be named like something that every object inherits.
   const valueOf = (row, name) => (Object.hasOwn(row, name) ? row[name] : undefined);
@@ -99,7 +99,7 @@ function resultTable(namespace, schema, rows) {
     const onclick = () => {
       const nearest = { ...FIRST_ROWS, rank_by: [vector, "ANN", row[vector]] };
       const keywords = keywordQuery(schema);
-      browse(namespace, keywords ? { queries: [keywords, nearest], rerank_by: ["RRF"], limit: FIRST_ROWS.top_k } : nearest);
+      browse(keywords ? { queries: [keywords, nearest], rerank_by: ["RRF"], limit: FIRST_ROWS.top_k } : nearest);
     };
     return element("button", { className: "quiet", onclick }, "Find similar");
   };

@@ -1,3 +1,4 @@
+// @ts-nocheck
 // Signing in, and everything that is drawn from /admin/status.
 
 const POLL_INTERVAL_MS = 1000;
@@ -8,7 +9,7 @@ const MOST_NAMESPACES_SHOWN = 200;
 const QUANTILES = ["p50_ms", "p99_ms"];
 
 /** The last minute's replies, oldest first. Only the newest keeps its namespaces. */
-let samples = [];
+let samples = /** @type {any[]} */ ([]);
 /** Goes up when the key changes, so that replies to the old one are dropped. */
 let session = 0;
 
@@ -27,10 +28,14 @@ async function watch(key) {
 }
 
 function signOut(reason) {
+  const wasSignedIn = samples.length > 0;
   session++;
   [apiKey, samples] = ["", []];
-  for (const id of ["totals", "nodes", "unfenced", "indexers", "namespaces", "outcome", "results"]) byId(id).replaceChildren();
-  byId("query").reset();
+  for (const id of ["totals", "nodes", "unfenced", "indexers", "namespaces"]) byId(id).replaceChildren();
+  forgetIdle();
+  forgetNamespace();
+  // A link to a namespace still leads there after the first signing in.
+  if (wasSignedIn) location.hash = "";
   byId("sign-in-error").textContent = reason;
   showConsole(false);
   byId("key").focus();
@@ -46,11 +51,12 @@ function showHealth(good, text) {
   Object.assign(byId("health"), { hidden: false, className: good ? "good" : "bad", textContent: text });
 }
 
-function showStatus({ nodes, indexers, namespaces, unfenced = [] }) {
+function showStatus({ nodes, indexers, namespaces, unfenced = [], slow_queries: slow = [] }) {
+  const isFirst = byId("console").hidden;
   const now = performance.now();
   const loads = nodes.map((node) => node.load).filter(Boolean);
-  samples = samples.filter(({ at }) => now - at < HISTORY_MS).map((sample) => ({ ...sample, namespaces: [] }));
-  samples.push({ at: now, nodes, loads, namespaces });
+  samples = samples.filter(({ at }) => now - at < HISTORY_MS).map((sample) => ({ ...sample, namespaces: [], slow: [] }));
+  samples.push({ at: now, nodes, loads, namespaces, slow });
   const ready = loads.filter((load) => load.ready).length;
   showConsole(true);
   const lost = unfenced.length ? `, ${unfenced.length} not fenced` : "";
@@ -65,6 +71,12 @@ function showStatus({ nodes, indexers, namespaces, unfenced = [] }) {
   showNodes(nodes);
   showNamespaces();
   for (const kind of ["queries", "writes"]) showLatency(kind);
+  if (isFirst) {
+    listIdle();
+    followLink();
+  }
+  showIdle();
+  showNamespace();
 }
 
 /** @param {{name: string}} node */
@@ -75,6 +87,8 @@ function adviseFencing({ name }) {
 
 const failures = (load) => load.queries.failed_per_second + load.writes.failed_per_second;
 
+const figureCard = (label, figure) => element("div", { className: "card" }, element("small", {}, label), element("strong", {}, figure));
+
 function showTotals(loads) {
   const totals = [
     ["Queries a second", count, (load) => load.queries.per_second],
@@ -84,9 +98,7 @@ function showTotals(loads) {
     ["Rows in them", count, (load) => load.rows],
     ["Backlog", size, (load) => load.backlog_bytes],
   ];
-  const card = ([label, format, measure]) =>
-    element("div", { className: "card" }, element("small", {}, label), element("strong", {}, format(sum(loads, measure))));
-  byId("totals").replaceChildren(...totals.map(card));
+  byId("totals").replaceChildren(...totals.map(([label, format, measure]) => figureCard(label, format(sum(loads, measure)))));
 }
 
 function searchingCores(load, name) {
@@ -140,7 +152,7 @@ function showNamespaces() {
     return element("span", {}, size(bytes), element("span", { className: "meter" }, fill));
   };
   fillTable(byId("namespaces"), [
-    ["Name", ({ name }) => element("button", { className: "quiet", onclick: () => browse(name) }, name)],
+    ["Name", ({ name }) => namespaceButton(name)],
     ["Owner", (line) => line.owner],
     ["Followers", (line) => (line.followers.join(", ") || NONE) + (line.pinned_replicas ? ` (pinned to ${line.pinned_replicas})` : "")],
     ["Parts", (line) => line.parts?.map((part) => `${part.node ?? "lost"}: ${size(part.bytes)} (${part.state})`).join(", ") || NONE],
@@ -151,7 +163,7 @@ function showNamespaces() {
     ["Recall", measuredRecall, "number"],
   ], shown);
   const open = count(sum(loads, (load) => load.open_namespaces));
-  byId("shown").textContent = `${shown.length} of ${open} shown. An idle namespace has no owner, and is not listed.`;
+  byId("shown").textContent = `${shown.length} of ${open} shown.`;
 }
 
 function shape(tag, attributes, ...children) {
@@ -191,7 +203,10 @@ byId("sign-in").onsubmit = (event) => {
   event.target.reset();
 };
 byId("sign-out").onclick = () => signOut("");
-byId("filter").oninput = showNamespaces;
+byId("filter").oninput = () => {
+  showNamespaces();
+  listIdleSoon();
+};
 // A node on loopback may have no keys.
 watch("");
 

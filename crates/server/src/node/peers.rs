@@ -134,6 +134,6 @@ impl Node {
             search_delay_ms: self.owner().admission.search_delay().as_secs_f64() * 1e3,
             followed_namespaces: self.namespaces().following().len(),
         };
-        Report::new(traffic, self.namespaces().status())
+        Report::new(traffic, self.namespaces().status(), self.0.records.slow_queries.list())
     }
 }

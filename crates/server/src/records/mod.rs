@@ -7,6 +7,7 @@ mod audit_log;
 mod record;
 mod settings;
 mod sink;
+mod slow_queries;
 mod usage;
 
 use std::net::IpAddr;
@@ -24,6 +25,8 @@ use http::HeaderMap;
 use self::audit_log::{AuditLog, Priority, Unsecured};
 use self::record::{Occasion, Record, UNANSWERED};
 pub use self::settings::{AuditDestination, AuditLevel, RecordSettings};
+pub(crate) use self::slow_queries::SlowQuery;
+use self::slow_queries::{DEFAULT_SLOW, SlowQueries};
 use self::usage::{Account, SAVE_INTERVAL, UsageTables};
 pub use self::usage::{UsageLine, UsageTotals};
 use crate::audit_headers::recorded_headers;
@@ -47,6 +50,7 @@ pub(crate) struct Records {
     host: Host,
     pub(crate) queries: Meter,
     pub(crate) writes: Meter,
+    pub(crate) slow_queries: SlowQueries,
     next_warning_ms: AtomicU64,
     usage: Arc<UsageTables>,
     /// Unset until the node is told where to keep them, which under simulation it never is.
@@ -97,6 +101,7 @@ impl Records {
             host,
             queries: Meter::new(Operation::Query.label()),
             writes: Meter::new(Operation::Write.label()),
+            slow_queries: SlowQueries::default(),
             next_warning_ms: AtomicU64::new(0),
             usage: Arc::default(),
             kept: OnceLock::new(),
@@ -199,6 +204,13 @@ impl Records {
         }
         let Kept { settings, audit_log, .. } = self.kept.get()?;
         let is_slow = record.is_query() && settings.slow_query.is_some_and(|it| record.took >= it);
+        if record.took >= settings.slow_query.unwrap_or(DEFAULT_SLOW)
+            && let Some(namespace) = record.namespace().filter(|_| record.is_query()).cloned()
+        {
+            let Record { status, took, .. } = record;
+            let stages = record.facts.search.map(|it| it.0);
+            self.slow_queries.add(SlowQuery { namespace, time, status, took, stages });
+        }
         let priority = match record.level() {
             level if level > settings.level && !is_slow => return None,
             _ if record.grant.is_none() || record.status == 401 => Priority::Stranger,
