@@ -311,11 +311,20 @@ impl Bucket {
 
     /// As `get`, but exactly one request, with a time limit. It never queues, nor waits for the throttle.
     pub async fn get_once(&self, key: &str) -> Result<Option<Object>, Unreachable> {
+        self.get_range_once(key, None).await
+    }
+
+    /// As [`Self::get_once`], for the `range` if there is one.
+    pub async fn get_range_once(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>, Unreachable> {
         counter!("freshet_bucket_requests_total", "kind" => "get_once", "cause" => "first")
             .increment(1);
         let sent = self.host.now();
         self.link.throttle.charge(EVERYWHERE, sent);
-        let (mut read, limit) = (self.store.get(key, None), sent + SINGLE_REQUEST_LIMIT);
+        let (mut read, limit) = (self.store.get(key, range), sent + SINGLE_REQUEST_LIMIT);
         let late_at = limit.min(sent + self.link.transfers.late_after());
         let mut reply = self.host.until(late_at, &mut read).await;
         if reply.is_err() {

@@ -1,9 +1,13 @@
 //! Reads the roster on its [schedule](crate::freshness::schedule).
+//!
+//! The roster grows with the cluster, and every member reads it. So while a large one is quiet, a read
+//! asks only for its first byte. That brings the tag, which shows whether it has changed.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_bucket::{Object, Tag, Unreachable};
 use freshet_host::Instant;
 
 use super::roster_floor;
@@ -12,6 +16,10 @@ use crate::{ROSTER_KEY, Roster};
 
 /// These reads wait for no turn. Hurried ones would take all that a store which throttles has to give.
 const THROTTLED_SPACING: Duration = Duration::from_millis(200);
+/// A roster of so few is hardly longer than a reply's headers.
+const MAX_MEMBERS_READ_WHOLE: usize = 8;
+/// Changes come in bursts, and one that is found by the tag takes a second round trip.
+const QUIET_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) async fn run(shared: Arc<Shared>) {
     loop {
@@ -62,7 +70,10 @@ pub(super) async fn read(shared: &Shared) -> bool {
         report("the endpoint has come to lead to a copy of the bucket: mend that, and restart");
         return false;
     }
-    let object = match shared.bucket.get_once(ROSTER_KEY).await {
+    let is_quiet = known.roster.members.len() > MAX_MEMBERS_READ_WHOLE
+        && heard_of.max(expected) <= known.roster.version
+        && sent >= known.seen + QUIET_AFTER;
+    let object = match fetch(shared, is_quiet.then_some(&known_tag)).await {
         Ok(Some(object)) => object,
         Ok(None) => return distrust(shared, "it is missing"),
         Err(error) => {
@@ -100,6 +111,17 @@ pub(super) async fn read(shared: &Shared) -> bool {
     }
     shared.take_in(sent, &roster, object.tag);
     true
+}
+
+/// The whole roster, or only its first byte if it has the `likely` tag.
+async fn fetch(shared: &Shared, likely: Option<&Tag>) -> Result<Option<Object>, Unreachable> {
+    if let Some(likely) = likely {
+        let start = shared.bucket.get_range_once(ROSTER_KEY, Some(0..1)).await?;
+        if start.as_ref().is_none_or(|it| it.tag == *likely) {
+            return Ok(start);
+        }
+    }
+    shared.bucket.get_once(ROSTER_KEY).await
 }
 
 /// Gives `false`, as the outcome of a read.

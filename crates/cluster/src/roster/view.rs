@@ -18,7 +18,7 @@ pub struct View {
     /// Our latest incarnation, even if it has been evicted.
     pub latest_me: Option<Incarnation>,
     /// When we first saw it.
-    pub(super) seen: Instant,
+    pub(crate) seen: Instant,
     /// The last nodes that left, and when we saw that.
     pub lost_nodes: Vec<(Member, Instant)>,
     /// Our last incarnations, which show a peer that this process has outlived their eviction.

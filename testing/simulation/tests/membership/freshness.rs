@@ -1,12 +1,18 @@
 //! Reads of the roster: an evicted process never proves itself after a successor may act.
 
 use freshet_cluster::{NoProof, ROSTER_KEY, Standing};
+use freshet_format::envelope;
 use freshet_simulation::world::{Place, Verb};
 
 use super::*;
 
 impl Members {
-    async fn prove(&self, address: usize, me: Incarnation, wait: Duration) -> Result<(), NoProof> {
+    async fn prove(
+        &self,
+        address: usize,
+        me: Incarnation,
+        wait: Duration,
+    ) -> Result<(), NoProof> {
         let (host, cluster) = (self.processes[&address].computer.host(), self.cluster(address));
         let (cluster, deadline) = (cluster.clone(), host.now() + wait);
         host.spawn(async move { cluster.prove(me, deadline).await }).await
@@ -117,5 +123,46 @@ fn heads_without_a_roster_are_never_a_fresh_start() {
     tell(1, async |members| {
         members.world.storage.overwrite("heads/tenant", Some(Bytes::new()));
         assert!(members.boot(0).await.is_err_and(|error| error.0.contains("no roster")));
+    });
+}
+
+#[test]
+fn an_idle_member_downloads_no_more_in_a_large_cluster_than_in_a_small_one() {
+    let bytes = [4, 40].map(|size| {
+        let downloaded = world::run(1, async |world| {
+            let (temper, processes) = Default::default();
+            let mut members = Members { world, sponsors: 3, temper, processes };
+            members.start(0..size).await;
+            sleep(ms(30_000)).await;
+            let before = members.world.storage.downloaded_bytes(0);
+            sleep(ms(10_000)).await;
+            members.world.storage.downloaded_bytes(0) - before
+        });
+        downloaded.unwrap()
+    });
+    assert!(bytes[1] <= bytes[0], "{bytes:?}");
+}
+
+#[test]
+fn a_large_quiet_roster_is_still_seen_to_change_or_to_go_missing() {
+    tell(3, async |members| {
+        members.sponsors = 0;
+        members.start(0..12).await;
+        let older = members.world.storage.read(ROSTER_KEY);
+        sleep(ms(10_000)).await;
+        assert_eq!(members.prove(0, members.me(0), ms(250)).await, Ok(()));
+        // No member announces an operator's change.
+        let mut roster = members.world.storage.roster().unwrap();
+        let evicted = members.me(0);
+        roster.members.retain(|it| it.incarnation != evicted);
+        roster.version.0 += 1;
+        members.world.storage.overwrite(ROSTER_KEY, Some(envelope::encode(&roster)));
+        assert!(members.prove(0, evicted, ms(5_000)).await.is_err());
+        members.agreement(ms(30_000)).await;
+        sleep(ms(10_000)).await;
+        for body in [None, older, Some(Bytes::from_static(b"damaged"))] {
+            members.world.storage.overwrite(ROSTER_KEY, body);
+            assert_eq!(members.prove(1, members.me(1), ms(5_000)).await, Err(NoProof::TimedOut));
+        }
     });
 }
