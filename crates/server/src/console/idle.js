@@ -52,7 +52,7 @@ function showIdle() {
   ];
   fillTable(byId("idle"), columns, idle);
   const which = listing.prefix ? ` whose names begin with “${listing.prefix}”` : "";
-  part("idle-shown").textContent = listing.state ?? `${count(idle.length)}${listing.cursor ? " so far" : ""}${which}.`;
+  part("idle-shown").textContent = listing.state ?? `${idle.length ? count(idle.length) : "None"}${listing.cursor ? " so far" : ""}${which}.`;
   part("idle-more").hidden = !listing.cursor || listing.state === "Listing…";
 }
 

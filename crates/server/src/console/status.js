@@ -137,7 +137,7 @@ function measuredRecall({ recall }) {
   if (audited.length === 0) return NONE;
   const [, worst] = audited.toSorted(([, left], [, right]) => left.measured - right.measured)[0];
   const describe = ([name, { measured, target, audits }]) => `${name}: ${measured} from ${count(audits)} audits; the target is ${target}`;
-  return element("span", { title: audited.map(describe).join("\n") }, `${worst.measured.toFixed(3)} (${count(worst.audits)} audits)`);
+  return element("span", { title: audited.map(describe).join("\n") }, `${worst.measured.toFixed(3)} `, element("small", {}, `(${count(worst.audits)} audits)`));
 }
 
 function showNamespaces() {
