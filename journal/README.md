@@ -105,6 +105,8 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Partial answers, and one query over many namespaces](partial-answers.md)
 - [One namespace over many nodes](spread-namespaces.md)
 - [Expressions, groups and patterns over many rows](expressions.md)
+- [A page of results in one request, more like these, and a profile](page-of-results.md)
+- [Sparse vectors and multi-vectors](sparse-and-multi.md)
 - [Timing every feature: an index for patterns, and the best rows first](every-feature.md)
 - [Dropping a vector, and editing arrays](dropping-a-vector.md)
 - [A request that would lose part of itself is refused](nothing-lost.md)

@@ -79,6 +79,13 @@ impl Plan<'_> {
                 };
                 self.line(depth, format!("by distance of {name}, {how}"));
             }
+            Ranking::Multi(query) => {
+                let name = self.name(Field::Attribute(query.attribute));
+                self.line(
+                    depth,
+                    format!("by distance of the vectors of {name}, reading every match"),
+                );
+            }
             Ranking::Field { field, descending } => self.sort_key(depth, *field, *descending),
             Ranking::Fields(keys) => keys.iter().for_each(|key| self.sort_key(depth, key.0, key.1)),
             Ranking::Score(score) => {
@@ -106,6 +113,14 @@ impl Plan<'_> {
                 let phrases = phrases.iter().map(|(it, _)| describe_phrase(it, phrase_terms));
                 let tokens = Vec::from_iter(tokens.iter().map(|it| it.0.clone()).chain(phrases));
                 self.line(depth, format!("BM25 of {name} for {tokens:?}, from its text index"));
+            }
+            Score::Sparse(query) => {
+                let (name, keys) =
+                    (self.name(Field::Attribute(query.attribute)), query.terms.len());
+                self.line(
+                    depth,
+                    format!("the product of {name} with {keys} keys, from its column"),
+                );
             }
             Score::Filter(filter) => self.filter(depth, filter),
             Score::Attribute { field, .. } | Score::Distance(field, _) => {

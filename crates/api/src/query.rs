@@ -3,7 +3,7 @@
 use freshet_governor::{hold, release};
 use freshet_model::request::limits::{
     MAX_ATTRIBUTES, MAX_GROUND_TRUTH_ROWS, MAX_KEYS, MAX_QUERY_BYTES, MAX_QUERY_ROWS,
-    MAX_RECALL_SAMPLES, MAX_SUBQUERIES, RESIDENT_PER_QUERY_BYTE,
+    MAX_QUERY_VECTORS, MAX_RECALL_SAMPLES, MAX_SUBQUERIES, RESIDENT_PER_QUERY_BYTE,
 };
 use freshet_model::request::{
     Attributes, CursorRequest, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest,
@@ -308,8 +308,10 @@ impl QueryBody<'_> {
         if cluster_share.is_some() && recall_target.is_some() {
             refuse!("`cluster_share` promises no recall, so it cannot have a `recall_target`");
         }
-        let is_by_distance =
-            matches!(output, OutputRequest::Rows { rank_by: RankBy::Nearest { .. }, .. });
+        let is_by_distance = matches!(
+            output,
+            OutputRequest::Rows { rank_by: RankBy::Nearest { .. } | RankBy::Multi(..), .. }
+        );
         if max_distance.is_some() && !is_by_distance {
             refuse!("`max_dist` is only for a `rank_by` with `ANN` or `kNN`");
         }
@@ -427,6 +429,13 @@ fn parse_rank_by(raw: &RawValue) -> Result<RankBy, Error> {
     match (first.as_deref(), second.as_deref(), &parts[..]) {
         (Some(name), Some(order @ ("asc" | "desc")), [_, _]) => {
             Ok(RankBy::Field { name: name.into(), descending: order == "desc" })
+        }
+        (Some(name), Some("ANN" | "kNN"), [_, _, vectors])
+            if inside_array(vectors).is_some_and(|it| it.trim_ascii_start().starts_with('[')) =>
+        {
+            let Elements::<&RawValue, MAX_QUERY_VECTORS>(vectors) = parse_part("rank_by", vectors)?;
+            let vectors = vectors.into_iter().map(|raw| json::query_vector(name, raw));
+            Ok(RankBy::Multi(name.into(), vectors.collect::<Result<_, _>>()?))
         }
         (Some(name), Some(method @ ("ANN" | "kNN")), [_, _, vector]) => {
             let (vector, source) = match is_object(vector) {

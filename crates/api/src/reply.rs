@@ -12,8 +12,8 @@ use freshet_governor::{Stages, hold, spend};
 use freshet_model::request::format_datetime;
 use freshet_model::{
     Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, Notes,
-    Precision, QueryOutcome, Recall, Row, Scalar, Schema, Stamps, Tally, TenantId, Value, Vector,
-    WriteOutcome,
+    Packing, Precision, QueryOutcome, Recall, Row, Scalar, Schema, Stamps, Tally, TenantId, Value,
+    Vector, WriteOutcome, sparse_key, sparse_weight,
 };
 use half::f16;
 use serde::{Deserialize, Serialize};
@@ -503,6 +503,9 @@ impl Buffer {
                 continue;
             };
             match value {
+                _ if let Some(packing) = attribute.packing => {
+                    self.member(&attribute.name).packed(value, packing)
+                }
                 Value::Scalar(scalar) => self.member(&attribute.name).scalar(scalar),
                 Value::Array(elements) => {
                     self.member(&attribute.name).array(elements, Self::scalar)
@@ -510,6 +513,27 @@ impl Buffer {
             }
         }
         self.text("}");
+    }
+
+    fn packed(&mut self, value: &Value, packing: Packing) {
+        let (Packing::Multi(stored), [Scalar::Bytes(bytes)]) = (packing, value.elements()) else {
+            self.text("{").separated(&Vec::from_iter(value.texts()), |out, entry| {
+                out.json(sparse_key(entry));
+                out.text(":").json(&sparse_weight(entry.as_bytes()));
+            });
+            self.text("}");
+            return;
+        };
+        let mut separator = "";
+        self.text("[");
+        stored.unpack(bytes, |vector| {
+            self.text(std::mem::replace(&mut separator, ","));
+            match stored.precision {
+                Precision::I8 => self.array(vector, |out, number| out.json(&(*number as i8))),
+                Precision::F32 | Precision::F16 => self.json(vector),
+            }
+        });
+        self.text("]");
     }
 
     fn vector(&mut self, Vector(elements): &Vector, precision: Precision, options: ReplyOptions) {

@@ -3,8 +3,8 @@
 use freshet_model::request::limits::{
     MAX_ATTRIBUTES, MAX_FULL_TEXT_SEARCH_BYTES, MAX_PATHS, MAX_VECTORS,
 };
-use freshet_model::request::{Declaration, DeclaredType, VECTOR, excerpt, unsupported};
-use freshet_model::{Error, Metric, RecallTarget, ScalarType, Schema, ValueType, refuse};
+use freshet_model::request::{Declaration, DeclaredType, VECTOR, excerpt};
+use freshet_model::{Error, Metric, Packing, RecallTarget, ScalarType, Schema, ValueType, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
@@ -14,6 +14,9 @@ use crate::json::{Members, Object, as_text, even_if_null, is_object, parse_part}
 
 /// The type shown for an id or a vector that the first upsert will decide. Declaring it says nothing.
 pub const UNKNOWN_TYPE: &str = "unknown";
+
+/// The metric of sparse vectors.
+pub const DOT_PRODUCT: &str = "dot_product";
 
 /// Room for the id and the vectors too.
 pub type SchemaBody<'a> = Members<&'a RawValue, { MAX_ATTRIBUTES + MAX_VECTORS + 1 }>;
@@ -87,7 +90,6 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
         Some(text) => AttributeSchema { type_name: Some(text.into()), ..Default::default() },
         None => parse_part::<Object<AttributeSchema>>(&field, raw)?.0,
     };
-    entry.refuse_later_options()?;
     if let Some(drop) = entry.drop {
         if !drop || entry.has_options_beside_drop() {
             refuse!("{field}: `drop` must be true, with no other option beside it");
@@ -97,12 +99,11 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
     let type_name =
         entry.type_name.filter(|text| text != UNKNOWN_TYPE || !["id", VECTOR].contains(&&*name));
     let declared_type = type_name.map(|text| DeclaredType::parse(&name, &text)).transpose()?;
+    let mut late_interaction = false;
     let (ann, metric, recall_target) = match entry.ann {
         Some(raw) if is_object(raw) => {
             let ann: Ann = parse_part(&field, raw)?;
-            if ann.late_interaction == Some(true) {
-                return Err(unsupported("the schema option `late_interaction`"));
-            }
+            late_interaction = ann.late_interaction == Some(true);
             let metric = ann.distance_metric.map(Metric::from);
             (Some(true), metric, parse_recall_target(ann.recall_target)?)
         }
@@ -120,6 +121,8 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
         declared_type,
         filterable,
         ann,
+        late_interaction,
+        sparse_knn: entry.sparse_knn.map(|raw| sparse_knn(&field, raw)).transpose()?,
         nullable,
         metric,
         recall_target,
@@ -153,13 +156,23 @@ impl AttributeSchema<'_> {
             || [ann, full_text_search, sparse_knn].iter().any(|it| it.is_some())
             || embed.is_some_and(|it| it.get() != "null")
     }
+}
 
-    fn refuse_later_options(&self) -> Result<(), Error> {
-        if self.sparse_knn.is_some_and(|value| value.get() != "false") {
-            return Err(unsupported("the schema option `sparse_knn`"));
-        }
-        Ok(())
+/// Whether the option turns the index on. Its only metric must be named.
+fn sparse_knn(field: &str, raw: &RawValue) -> Result<bool, Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct SparseKnn {
+        distance_metric: String,
     }
+    if raw.get() == "false" {
+        return Ok(false);
+    }
+    let Object(SparseKnn { distance_metric }) = parse_part(&format!("{field}.sparse_knn"), raw)?;
+    if distance_metric != DOT_PRODUCT {
+        refuse!("{field}: the `distance_metric` of `sparse_knn` must be {DOT_PRODUCT}");
+    }
+    Ok(true)
 }
 
 /// The setting as JSON text. Its options are checked when it meets the attribute.
@@ -196,7 +209,18 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
     for (_, attribute) in schema.live_attributes().filter(|(_, it)| it.as_path().is_none()) {
         let setting = attribute.text_options().map(|options| json!(options));
         let type_name = DeclaredType::from(attribute).to_string();
-        let mut described = entry(type_name, Some(attribute.filterable), setting);
+        let mut described =
+            entry(type_name, Some(attribute.filterable && attribute.packing.is_none()), setting);
+        match attribute.packing {
+            Some(Packing::Sparse) if attribute.filterable => {
+                described["sparse_knn"] = json!({"distance_metric": DOT_PRODUCT});
+            }
+            Some(Packing::Multi(stored)) => {
+                described["ann"] =
+                    json!({"late_interaction": true, "distance_metric": stored.metric.name()});
+            }
+            _ => {}
+        }
         let patterns =
             [("glob", attribute.glob), ("regex", attribute.regex), ("fuzzy", attribute.fuzzy)];
         for (option, _) in patterns.into_iter().filter(|(_, is_on)| *is_on) {

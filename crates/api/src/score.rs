@@ -1,7 +1,7 @@
 //! Score expressions in `rank_by` and `compute_attributes`. Recursion stops at the depth limit whatever the text holds.
 
 use freshet_model::request::limits::{MAX_FILTER_DEPTH, MAX_SCORE_CLAUSES};
-use freshet_model::request::{ScoreRequest, unsupported};
+use freshet_model::request::{ScoreRequest, Weights};
 use freshet_model::{Curve, Error, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -71,7 +71,9 @@ fn parse_clause(raw: &RawValue, depth: usize, count: &mut usize) -> Result<Score
         (Some(function @ ("Saturate" | "Decay")), None, [_, part, options]) => {
             Ok(ScoreRequest::Curve(parse_curve(function, options)?, Box::new(inner(part)?)))
         }
-        (Some(_), Some("SparseKNN"), _) => Err(unsupported("`rank_by` with `SparseKNN`")),
+        (Some(name), Some("SparseKNN"), [_, _, weights]) => {
+            Ok(ScoreRequest::Sparse(name.into(), Weights::parse(name, weights.get())?))
+        }
         (Some(_), Some(method @ ("ANN" | "kNN" | "asc" | "desc")), _) if depth > 0 => {
             refuse!("`{method}` cannot stand inside a score expression")
         }

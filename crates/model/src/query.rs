@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use crate::{
-    AttributeId, Computation, Document, Effort, Field, Filter, Id, Schema, Score, Term, Vector,
-    VectorId,
+    AttributeId, Computation, Document, Effort, Field, Filter, Id, MultiQuery, Schema, Score, Term,
+    Vector, VectorId,
 };
 
 /// One query. A multi-query is several of these on one snapshot.
@@ -35,16 +35,18 @@ impl Query {
     /// Whether `part`, one of the schemas that `joint` unites, has every vector and text that it ranks by.
     pub fn can_rank(&self, joint: &Schema, part: &Schema) -> bool {
         let Output::Rows { ranking, .. } = &self.output else { return true };
+        let has =
+            |id: AttributeId| part.attribute(&joint.attributes[usize::from(id.0)].name).is_some();
         let has_text = |leaf: &Score| match leaf {
-            Score::Bm25(it) => {
-                part.attribute(&joint.attributes[usize::from(it.attribute.0)].name).is_some()
-            }
+            Score::Bm25(it) => has(it.attribute),
+            Score::Sparse(it) => has(it.attribute),
             _ => true,
         };
         match ranking.ungrouped() {
             Ranking::Nearest { attribute, .. } => {
                 joint.vector(*attribute).is_some_and(|it| part.vector_named(&it.name).is_some())
             }
+            Ranking::Multi(query) => has(query.attribute),
             Ranking::Score(score) => score.leaves().into_iter().all(has_text),
             _ => true,
         }
@@ -124,6 +126,8 @@ pub enum Ranking {
         /// Only the rows that come after this place.
         after: Option<Box<Cursor>>,
     },
+    /// By the ascending distance of a multi-vector, exactly. Documents that lack it are left out.
+    Multi(MultiQuery),
     /// By a scalar field. Null ranks below every value.
     Field {
         /// The field.

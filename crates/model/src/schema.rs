@@ -12,7 +12,7 @@ use freshet_format::{Unknown, lossless};
 use serde::{Deserialize, Serialize};
 
 use crate::text::TextOptions;
-use crate::{Document, Filter, RecallTarget, Scalar, Source};
+use crate::{Document, Filter, Packing, RecallTarget, Scalar, Source};
 
 /// Begins the name of a hidden attribute. No client's name may.
 const HIDDEN: char = '$';
@@ -156,6 +156,9 @@ pub struct Attribute {
     /// Set if it is a path, or has replaced a narrower attribute. It needs `format-8`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source: Option<Source>,
+    /// Set if it is a sparse vector or a multi-vector, which `element` and `array` then only store.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub packing: Option<Packing>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -176,6 +179,7 @@ impl Attribute {
             dropped: false,
             untyped: false,
             source: None,
+            packing: None,
             unknown: Unknown::NONE,
         }
     }

@@ -1,7 +1,7 @@
 //! Score expressions. No whole score is negative, though a part that reads an attribute may be.
 
 use crate::text::{Analysis, Bm25Parameters, ScoredTerms};
-use crate::{AttributeId, Field, Filter, Worth};
+use crate::{AttributeId, Field, Filter, SparseQuery, Worth};
 
 /// Every sum and product in a score stops here, since infinities of both signs would add up to NaN.
 pub const MAX_SCORE: f64 = f64::MAX;
@@ -11,6 +11,8 @@ pub const MAX_SCORE: f64 = f64::MAX;
 pub enum Score {
     /// How well a text matches some tokens.
     Bm25(Bm25),
+    /// The dot product of two sparse vectors.
+    Sparse(SparseQuery),
     /// 1 if the filter matches, and otherwise 0.
     Filter(Filter),
     /// The same for every document. It is finite and not negative.
@@ -150,6 +152,7 @@ impl Score {
     pub fn fields(&self) -> Vec<Field> {
         let of_leaf = |leaf: &Self| match leaf {
             Self::Bm25(query) => vec![Field::Attribute(query.attribute)],
+            Self::Sparse(query) => vec![Field::Attribute(query.attribute)],
             Self::Filter(filter) => filter.fields(),
             Self::Attribute { field, .. } | Self::Distance(field, _) => vec![*field],
             _ => Vec::new(),
@@ -199,7 +202,9 @@ impl Score {
                 return None;
             }
             Self::Curve(curve, part) => part.given_attribute(value)?.under(*curve),
-            Self::Bm25(_) | Self::Filter(_) => unreachable!("it has a sole attribute"),
+            Self::Bm25(_) | Self::Sparse(_) | Self::Filter(_) => {
+                unreachable!("it has a sole attribute")
+            }
         };
         Some(score.clamped())
     }
@@ -212,7 +217,10 @@ impl Score {
                 Self::Product(_, part) | Self::Curve(_, part) => part.cloned_bytes(),
                 Self::Bm25(query) => query.terms.cloned_bytes(),
                 Self::Filter(filter) => filter.cloned_bytes(),
-                Self::Constant(_) | Self::Attribute { .. } | Self::Distance(..) => 0,
+                Self::Constant(_)
+                | Self::Attribute { .. }
+                | Self::Distance(..)
+                | Self::Sparse(_) => 0,
             }
     }
 
@@ -238,7 +246,9 @@ impl Score {
                 let is_void = *filter == Filter::Or(Vec::new());
                 (is_void || is_alone && !filter.sought().is_empty()).then(|| self.clone())
             }
-            Self::Constant(_) | Self::Attribute { .. } | Self::Distance(..) => None,
+            Self::Constant(_) | Self::Attribute { .. } | Self::Distance(..) | Self::Sparse(_) => {
+                None
+            }
         }
     }
 }

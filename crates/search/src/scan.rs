@@ -214,6 +214,7 @@ fn visit_rows(
 }
 
 /// Visits a column's postings in order of key, and within one key in ascending order of id.
+#[derive(Clone)]
 pub(crate) struct ColumnScan {
     span: Span,
     /// The ordinals not yet finished.

@@ -57,7 +57,7 @@ pub use build::IndexBuilder;
 pub use candidates::{Candidates, NoRows};
 pub use home::check_placement;
 pub use index::{Directory, Index};
-pub use kernels::floats::dot;
+pub use kernels::floats::{dot, wide_dot, wide_squared_distance};
 pub use kernels::{prefetch, prefetch_shared};
 pub use lookups::prefetch_lookups;
 pub use mapping::invert;

@@ -2,7 +2,9 @@
 
 use freshet_model::NAMESPACE;
 use freshet_model::request::EMBED;
-use freshet_model::request::limits::{MAX_DIMENSIONS, MAX_EMBEDDED_VECTORS, MAX_EXAMPLES};
+use freshet_model::request::limits::{
+    MAX_DIMENSIONS, MAX_EMBEDDED_VECTORS, MAX_EXAMPLES, MAX_QUERY_VECTORS,
+};
 use serde_json::Value;
 
 use super::shapes::*;
@@ -38,7 +40,8 @@ pub fn query_vector() -> Value {
         "Searches for their mean, and leaves out those that are rows.",
     );
     let unlike = ("unlike", examples, "Moves the search away from these, and leaves them out too.");
-    either(&[named("Vector"), text, object(&["like"], [like, unlike])])
+    let several = with(with(array(array(number())), "minItems", 1), "maxItems", MAX_QUERY_VECTORS);
+    either(&[named("Vector"), several, text, object(&["like"], [like, unlike])])
 }
 
 #[rustfmt::skip]

@@ -125,7 +125,11 @@ fn found() -> Value {
 #[rustfmt::skip]
 fn schema() -> Value {
     let setting = either(&[named("TextOptions"), null()]);
-    let ann = record([("recall_target", named("RecallTarget"), "If one was set.")]);
+    let ann = object(&[], [
+        ("recall_target", named("RecallTarget"), "If one was set."),
+        ("late_interaction", boolean(), "For a multi-vector."),
+        ("distance_metric", named("Metric"), "Likewise."),
+    ]);
     map(object(&["type", "filterable", "full_text_search"], [
         ("type", named("Type"), "The attribute's type."),
         ("filterable", either(&[boolean(), null()]), "Null for the id and vectors."),
@@ -135,7 +139,8 @@ fn schema() -> Value {
         ("fuzzy", boolean(), "Only when it is on."),
         ("embed", models::declaration(), "Only when it is on. A list, if several models embed it."),
         ("paths", map(named("Type")), "Only for `json` that has some."),
-        ("ann", either(&[boolean(), ann]), "Only for a vector."),
+        ("ann", either(&[boolean(), ann]), "Only for a vector or a multi-vector."),
+        ("sparse_knn", super::requests::sparse_knn(), "Only when it is on."),
         ("nullable", boolean(), "Only when it is on."),
     ]))
 }

@@ -25,7 +25,7 @@ pub fn schemas() -> Vec<(String, Value)> {
             "Stored",
             either(&[
                 named("Value"),
-                json!({"type": ["object", "array"], "description": "Of the type `json`."}),
+                json!({"type": ["object", "array"], "description": "Of the type `json`, a sparse vector or a multi-vector."}),
             ]),
         ),
         ("Vector", either(&[numbers, with(string(), "contentEncoding", "base64")])),
@@ -85,7 +85,7 @@ fn type_name() -> Value {
     with(
         string(),
         "pattern",
-        format!(r"^((\[\])?({scalars}|unknown)|\[[1-9][0-9]*\](f16|f32|i8))$"),
+        format!(r"^((\[\])?({scalars}|unknown)|(\[\])?\[[1-9][0-9]*\](f16|f32|i8)|\{{\}}f16)$"),
     )
 }
 
@@ -93,6 +93,7 @@ fn type_name() -> Value {
 fn declaration() -> Value {
     let ann = object(&[], [
         ("distance_metric", named("Metric"), "The namespace's metric."),
+        ("late_interaction", boolean(), "For a multi-vector, which is searched exactly with or without it."),
         ("recall_target", named("RecallTarget"), "The least chance that `ANN` finds each true neighbour; at first 0.95. It can change."),
     ]);
     let text_search = either(&[boolean(), named("TextOptions")]);
@@ -100,6 +101,7 @@ fn declaration() -> Value {
         ("type", named("Type"), "It can never change, except that `int` widens to `float`."),
         ("filterable", boolean(), "Whether queries may filter and order on the attribute."),
         ("ann", either(&[boolean(), ann]), "Required to declare a vector. A namespace may have up to 8."),
+        ("sparse_knn", either(&[sparse_knn(), with(boolean(), "const", false)]), "For the type `{}f16`: enables `SparseKNN`."),
         ("nullable", boolean(), "For a vector: documents may lack it, patches may set it, and it may be added later."),
         ("full_text_search", text_search, "Enables `BM25` and the token filters. For a new attribute, it makes `filterable` default to false."),
         ("glob", boolean(), "Enables `Glob` and `IGlob` even if it is not filterable, and likewise."),
@@ -110,6 +112,10 @@ fn declaration() -> Value {
         ("settled", boolean(), "For `id`: fixes the schema as a first upsert would."),
         ("drop", boolean(), "True, and alone: removes the attribute and its values."),
     ])
+}
+
+pub fn sparse_knn() -> Value {
+    record([("distance_metric", one_of(&[crate::schema::DOT_PRODUCT]), "The only one.")])
 }
 
 #[rustfmt::skip]
@@ -152,6 +158,7 @@ fn score() -> Value {
         tuple(&[one_of(&["Dist"]), attribute, number_or_text()]),
         tuple(&[one_of(&["Saturate", "Decay"]), named("Score"), curve]),
         with_keywords(&["BM25"]),
+        tuple(&[string(), one_of(&["SparseKNN"]), map(with(number(), "minimum", 0))]),
         tuple(&[one_of(&["Sum", "Max"]), array(either(&[named("Score"), number()]))]),
         tuple(&[one_of(&["Product"]), number(), named("Score")]),
         tuple(&[one_of(&["Product"]), named("Score"), number()]),

@@ -134,6 +134,9 @@ pub(super) fn find_field(schema: &Schema, name: &str) -> Result<(Field, ValueTyp
         return Ok((Field::Id, ValueType { element: schema.id, array: false }));
     }
     match schema.attribute(name) {
+        Some((_, it)) if it.packing.is_some() => {
+            Err("a sparse vector or multi-vector cannot be used here")
+        }
         Some((id, attribute)) => Ok((Field::Attribute(id), attribute.value_type())),
         None if schema.vector_named(name).is_some() => Err("a vector cannot be used here"),
         None if name == NAMESPACE => Err(

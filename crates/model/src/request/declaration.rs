@@ -5,8 +5,8 @@ use std::fmt;
 use super::vector::check_dimensions;
 use super::{VECTOR, check_attribute_name, excerpt, unsupported};
 use crate::{
-    Attribute, Error, Metric, Precision, RecallTarget, ScalarType, ValueType, VectorAttribute,
-    refuse,
+    Attribute, Error, Metric, Packing, Precision, RecallTarget, ScalarType, ValueType,
+    VectorAttribute, refuse,
 };
 
 /// One entry of `schema`. What it leaves out stays as it is, or for a new attribute is the default.
@@ -20,6 +20,10 @@ pub struct Declaration {
     pub filterable: Option<bool>,
     /// Whether it is a vector to index.
     pub ann: Option<bool>,
+    /// Whether `ann` asked for that, which only a multi-vector takes.
+    pub late_interaction: bool,
+    /// Whether it is a sparse vector to index.
+    pub sparse_knn: Option<bool>,
     /// Whether it is a vector that documents may lack.
     pub nullable: Option<bool>,
     /// The metric, if `ann` was an object that gave one.
@@ -64,6 +68,10 @@ pub enum DeclaredType {
     Value(ValueType),
     /// Such as `[768]f32`.
     Vector(u32, Precision),
+    /// Such as `[][128]f16`.
+    Multi(u32, Precision),
+    /// `{}f16`
+    Sparse,
     /// `[]unknown`, for an array that has had no element. As a declaration it fits any array.
     UntypedArray,
 }
@@ -88,13 +96,13 @@ impl DeclaredType {
         let vector = vector.filter(|(digits, _)| digits.bytes().all(|byte| byte.is_ascii_digit()));
         let vector = vector.and_then(|(digits, element)| Some((digits.parse().ok()?, element)));
         let (name, text) = (excerpt(name), excerpt(text));
+        let of_vectors = if array { Self::Multi } else { Self::Vector };
         match (array, vector, element) {
-            (false, Some((dimensions, "f32")), _) => Ok(Self::Vector(dimensions, Precision::F32)),
-            (false, Some((dimensions, "f16")), _) => Ok(Self::Vector(dimensions, Precision::F16)),
-            (false, Some((dimensions, "i8")), _) => Ok(Self::Vector(dimensions, Precision::I8)),
+            (_, Some((dimensions, "f32")), _) => Ok(of_vectors(dimensions, Precision::F32)),
+            (_, Some((dimensions, "f16")), _) => Ok(of_vectors(dimensions, Precision::F16)),
+            (_, Some((dimensions, "i8")), _) => Ok(of_vectors(dimensions, Precision::I8)),
             (true, _, "unknown") => Ok(Self::UntypedArray),
-            (true, Some(_), _) => Err(unsupported(&format!("multi-vector type `{text}`"))),
-            (_, _, "{}f16") => Err(unsupported("sparse vector type `{}f16`")),
+            (false, _, "{}f16") => Ok(Self::Sparse),
             _ => Err(Error::WrongShape(format!("attribute `{name}` has unknown type `{text}`"))),
         }
     }
@@ -108,7 +116,12 @@ impl From<&VectorAttribute> for DeclaredType {
 
 impl From<&Attribute> for DeclaredType {
     fn from(attribute: &Attribute) -> Self {
-        if attribute.untyped { Self::UntypedArray } else { Self::Value(attribute.value_type()) }
+        match attribute.packing {
+            Some(Packing::Sparse) => Self::Sparse,
+            Some(Packing::Multi(stored)) => Self::Multi(stored.dimensions, stored.precision),
+            None if attribute.untyped => Self::UntypedArray,
+            None => Self::Value(attribute.value_type()),
+        }
     }
 }
 
@@ -116,6 +129,10 @@ impl fmt::Display for DeclaredType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Value(value_type) => value_type.fmt(formatter),
+            Self::Sparse => formatter.write_str("{}f16"),
+            Self::Multi(dimensions, it) => {
+                write!(formatter, "[]{}", Self::Vector(*dimensions, *it))
+            }
             Self::UntypedArray => formatter.write_str("[]unknown"),
             Self::Vector(dimensions, Precision::F32) => write!(formatter, "[{dimensions}]f32"),
             Self::Vector(dimensions, Precision::F16) => write!(formatter, "[{dimensions}]f16"),
@@ -127,8 +144,10 @@ impl fmt::Display for DeclaredType {
 impl Declaration {
     /// Whether this speaks of a vector.
     pub(super) fn is_vector(&self) -> bool {
+        let is_packed =
+            matches!(self.declared_type, Some(DeclaredType::Sparse | DeclaredType::Multi(..)));
         matches!(self.declared_type, Some(DeclaredType::Vector(..)))
-            || self.ann == Some(true)
+            || (self.ann == Some(true) && !is_packed && !self.late_interaction)
             || (self.name == VECTOR && !self.drop)
     }
 

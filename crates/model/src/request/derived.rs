@@ -63,7 +63,9 @@ impl Schema {
 
     /// Whether a build from before `format-8` would refuse it, or misread rows under it.
     pub fn needs_format_8(&self) -> bool {
-        self.attributes.iter().any(|it| it.element == ScalarType::Json || it.source.is_some())
+        self.attributes
+            .iter()
+            .any(|it| it.element == ScalarType::Json || it.source.is_some() || it.packing.is_some())
     }
 }
 

@@ -67,6 +67,15 @@ impl Expression {
                 // Unless it is nullable, every row has it, as it has an id.
                 operator.filter(vector.presence.map_or(Field::Id, Field::Attribute), Vec::new())
             }
+            Self::Compare(
+                name,
+                operator @ (Operator::Eq | Operator::NotEq),
+                Operand::Literal(Literal::Null),
+            ) if let Some((id, it)) = binder.schema.attribute(name)
+                && it.packing.is_some() =>
+            {
+                operator.filter(Field::Attribute(id), Vec::new())
+            }
             // Whoever fills a row's vector must be able to tell that its text is still there.
             Self::Compare(
                 name,

@@ -103,7 +103,7 @@ impl JointSchema {
             *ours = theirs.for_another_schema();
             return self.note(namespace, &theirs.name, Respect::Type);
         }
-        if ours.untyped && theirs.array {
+        if ours.untyped && theirs.array && theirs.packing.is_none() {
             (ours.element, ours.untyped) = (theirs.element, theirs.untyped);
         }
         let searching = |it: &Attribute| it.text_options().map(|it| (it.analysis(), it.parameters));
@@ -111,6 +111,7 @@ impl JointSchema {
             (
                 Respect::Type,
                 ours.array != theirs.array
+                    || ours.packing != theirs.packing
                     || ours.as_path() != theirs.as_path()
                     || ours.element != theirs.element && !theirs.untyped,
             ),

@@ -7,7 +7,7 @@ use freshet_governor::{Scratch, spend};
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::Value as Tree;
 
-use super::limits::{MAX_JSON_BYTES, MAX_JSON_DEPTH};
+use super::limits::{MAX_JSON_BYTES, MAX_JSON_DEPTH, MAX_MATRIX_TEXT_BYTES};
 use super::{Literal, excerpt};
 use crate::{Attribute, Error, Scalar, ScalarType, Value, refuse};
 
@@ -20,8 +20,14 @@ impl Literal {
     /// a client's parser might, since one such value would then make whole replies unreadable.
     pub fn json(name: &str, text: &str) -> Result<Self, Error> {
         let name = excerpt(name);
-        let Some(text) = without_white_space(text) else {
-            refuse!("`{name}`: a `json` value may be at most {MAX_JSON_BYTES} bytes long");
+        // One that turns out to be no multi-vector is held to the lesser limit when it gets its type.
+        let is_matrix = text.len() > MAX_JSON_BYTES && !text.contains(['{', '"']);
+        let (what, most) = match is_matrix {
+            true => ("multi-vector", MAX_MATRIX_TEXT_BYTES),
+            false => ("`json` value", MAX_JSON_BYTES),
+        };
+        let Some(text) = without_white_space(text, most) else {
+            refuse!("`{name}`: a {what} may be at most {most} bytes long");
         };
         match Readable(MAX_JSON_DEPTH).deserialize(&mut serde_json::Deserializer::from_str(&text)) {
             Ok(()) => Ok(Self::Json(text.into())),
@@ -33,7 +39,7 @@ impl Literal {
     pub(super) fn to_json(&self) -> Option<Arc<str>> {
         let finite = |it: &Self| it.to_scalar(ScalarType::Json).map(drop);
         let text = match self {
-            Self::Json(text) => return Some(text.clone()),
+            Self::Json(text) => return (text.len() <= MAX_JSON_BYTES).then(|| text.clone()),
             Self::Vector(_) | Self::Edit(_) => return None,
             Self::Float(number) if !number.is_finite() => return None,
             Self::Huge(digits) if !digits.parse().is_ok_and(f64::is_finite) => return None,
@@ -41,7 +47,7 @@ impl Literal {
             Self::String(text) => serde_json::to_string(&**text).ok()?,
             Self::Numbers(text) => {
                 text.split(',').try_for_each(|it| finite(&Self::number(it.trim())))?;
-                format!("[{}]", without_white_space(text)?)
+                format!("[{}]", without_white_space(text, MAX_JSON_BYTES)?)
             }
             Self::List(elements) => {
                 let texts: Option<Vec<_>> = elements.iter().map(Self::to_json).collect();
@@ -56,12 +62,11 @@ impl Literal {
 }
 
 /// JSON without the white space between its tokens, so that an exported row stays on one line.
-/// `None` if it is too long even so.
-fn without_white_space(text: &str) -> Option<String> {
-    let mut kept = String::with_capacity(text.len().min(MAX_JSON_BYTES));
+/// `None` if it has more than `most` bytes even so.
+fn without_white_space(text: &str, most: usize) -> Option<String> {
+    let mut kept = String::with_capacity(text.len().min(most));
     let (mut start, mut is_quoted, mut is_escaped) = (0, false, false);
-    let mut keep =
-        |piece: &str| (kept.len() + piece.len() <= MAX_JSON_BYTES).then(|| kept.push_str(piece));
+    let mut keep = |piece: &str| (kept.len() + piece.len() <= most).then(|| kept.push_str(piece));
     for (place, byte) in text.bytes().enumerate() {
         match byte {
             _ if is_escaped => is_escaped = false,

@@ -34,6 +34,8 @@ pub const MAX_BYTES_VALUE: usize = 8 << 20;
 pub const MAX_PATCH_BY_FILTER_ROWS: usize = 50_000;
 /// Rows that one `delete_by_filter` touches.
 pub const MAX_DELETE_BY_FILTER_ROWS: usize = 5_000_000;
+/// The entries of a sparse vector.
+pub const MAX_SPARSE_ENTRIES: usize = 4096;
 /// The characters of a text to search for.
 pub const MAX_QUERY_TEXT_CHARS: usize = 8192;
 /// The Greek words that end with a sigma in one token of such a text, as in a URL. Each doubles the
@@ -50,6 +52,12 @@ pub const MAX_ID_BYTES: usize = 512;
 pub const MAX_JSON_BYTES: usize = 1 << 20;
 /// Its objects and arrays inside one another. Many clients' parsers stop at 64.
 pub const MAX_JSON_DEPTH: usize = 32;
+/// The text of an array of arrays of numbers, which may be a multi-vector: 20 bytes for each number of the largest.
+pub const MAX_MATRIX_TEXT_BYTES: usize = 40 << 20;
+/// The vectors of a query to a multi-vector, each of which is compared with every stored one.
+pub const MAX_QUERY_VECTORS: usize = 256;
+/// A key of a sparse vector. With the longest, one still fits the text of a `json` value.
+pub const MAX_SPARSE_KEY_BYTES: usize = 128;
 /// The declared paths of one `json` attribute.
 pub const MAX_PATHS: usize = 64;
 /// The `$select`s in a request, each of which may cost as much as an aggregate.

@@ -22,6 +22,7 @@ mod literal;
 mod naming;
 mod new_attribute;
 mod overflow;
+mod packed;
 mod pattern;
 mod query;
 mod row_text;
@@ -45,6 +46,7 @@ pub use expression::{Expression, Operand, SelectRequest};
 pub use joint::JointSchema;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use naming::{NamespaceKeys, put_namespace};
+pub use packed::Weights;
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
     Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery, Trim,

@@ -1,9 +1,11 @@
 //! Queries as clients send them, and their binding.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::aggregate::bind_aggregates;
 use super::binder::{Binder, Purpose, filterable_field, find_field};
+use super::packed::{bind_multi, multi_metric};
 use super::settling::check_same_metric;
 use super::{
     AggregateRequest, Collapse, ComputeRequest, Expression, GroupRequest, Literal, PerGroup,
@@ -92,6 +94,8 @@ pub enum RankBy {
         /// Who made the vector.
         source: VectorSource,
     },
+    /// By the ascending distance of this multi-vector from these.
+    Multi(String, Arc<[Vector]>),
     /// By a scalar field.
     Field {
         /// The field.
@@ -208,7 +212,10 @@ impl Subquery {
             return self.without_unknown(schema).bind_with(binder);
         }
         if self.metric.is_some() && schema.vectors.is_empty() && !schema.unsettled {
-            refuse!("`distance_metric`: the namespace has no vectors");
+            let Some(own) = multi_metric(schema) else {
+                refuse!("`distance_metric`: the namespace has no vectors");
+            };
+            check_same_metric(Some(own), self.metric)?;
         }
         self.check_metric(schema)?;
         let output = match &self.output {
@@ -262,6 +269,7 @@ impl RankBy {
                 let effort = if *exact { Effort::Exact } else { Effort::Target(target) };
                 Ok(Ranking::Nearest { attribute, vector: vector.clone(), effort, after: None })
             }
+            Self::Multi(name, vectors) => bind_multi(schema, name, vectors).map(Ranking::Multi),
             Self::Score(score) => score.bind(binder).map(Ranking::Score),
             Self::Field { name, descending } => {
                 Ok(Ranking::Field { field: sort_key(schema, name)?, descending: *descending })
@@ -290,7 +298,7 @@ impl CursorRequest {
     fn bind(&self, ranking: &mut Ranking, schema: &Schema) -> Result<(), Error> {
         let Ranking::Nearest { after, .. } = ranking else {
             refuse!(
-                "`after` is only for a `rank_by` with `ANN` or `kNN`: use `offset`, or a filter"
+                "`after` is only for a `rank_by` with `ANN` or `kNN` of one vector: use `offset`, or a filter"
             );
         };
         let as_string = || self.id.to_scalar(ScalarType::String).filter(|_| schema.untyped_id);

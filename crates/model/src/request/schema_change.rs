@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::deriving::{check_is_no_path, was_widened_from, widen_if};
 use super::limits::{MAX_VECTORS, MAX_VECTORS_EVER, MAX_VECTORS_OF_ONE_NAME};
 use super::new_attribute::add_attribute;
+use super::packed::{check_multi_metric, declare_packed};
 use super::settling::STAND_IN_METRIC;
 use super::table::Column;
 use super::{Declaration, DeclaredType, Literal, Operations, VECTOR, unsupported};
@@ -43,6 +44,10 @@ impl Operations {
         for declaration in self.declarations() {
             self.declare(&mut schema, declaration)?;
         }
+        check_multi_metric(
+            &schema,
+            self.declarations().filter_map(|it| it.metric).chain(self.metric),
+        )?;
         if schema.unsettled && (self.has_upserts() || self.declarations().any(|it| it.settles)) {
             Arc::make_mut(&mut schema).settle()?;
         }
@@ -69,7 +74,7 @@ impl Operations {
                 add_attribute(&mut schema, name, value_type)?;
             } else if column.values().any(|value| matches!(value, Literal::Json(_))) {
                 let what = format!("an array of arrays, or multi-vector, in `{name}`");
-                refuse!("{}, unless that is declared as json", unsupported(&what));
+                refuse!("{}, unless its type is declared, such as json", unsupported(&what));
             } else if column.values().any(|value| value.array_length() != Some(0)) {
                 refuse!("attribute `{name}` must be a scalar or an array without nulls");
             } else if column.values().next().is_some() {
@@ -88,6 +93,9 @@ impl Operations {
         if name == "id" {
             let id_type = ValueType { element: schema.id, array: false };
             return check_same_type(declaration, DeclaredType::Value(id_type));
+        }
+        if declare_packed(schema, declaration, self.metric)? {
+            return Ok(());
         }
         if let Some((id, vector)) = schema.vector_named(name) {
             schema.check_metric(declaration.metric)?;

@@ -3,7 +3,7 @@
 use super::binder::{Binder, find_field};
 use super::limits::MAX_SCORED_ATTRIBUTES;
 use super::text::{Keywords, TextField};
-use super::{Expression, Literal, excerpt};
+use super::{Expression, Literal, Weights, excerpt};
 use crate::{Curve, Error, Field, MAX_SCORE, Measure, ScalarType, Score, ValueType, refuse};
 
 /// A [`Score`] that names its attributes. Its size is within the limits, and no number is negative.
@@ -11,6 +11,8 @@ use crate::{Curve, Error, Field, MAX_SCORE, Measure, ScalarType, Score, ValueTyp
 pub enum ScoreRequest {
     /// `[attribute, "BM25", text]`
     Bm25(String, Keywords),
+    /// `[attribute, "SparseKNN", weights]`
+    Sparse(String, Weights),
     /// Any filter.
     Filter(Expression),
     /// The same score for every document.
@@ -38,10 +40,12 @@ impl ScoreRequest {
                  it under `Saturate`, `Decay`, `Dist`, or `Max` with 0"
             );
         }
-        let is_valued = |it: &&Score| matches!(it, Score::Attribute { .. } | Score::Distance(..));
+        let is_valued = |it: &&Score| {
+            matches!(it, Score::Attribute { .. } | Score::Distance(..) | Score::Sparse(_))
+        };
         if score.leaves().into_iter().filter(is_valued).count() > MAX_SCORED_ATTRIBUTES {
             refuse!(
-                "a score expression may have `Attribute` at most {MAX_SCORED_ATTRIBUTES} times"
+                "a score expression may have `Attribute` at most {MAX_SCORED_ATTRIBUTES} times, counting `SparseKNN`"
             );
         }
         Ok(score)
@@ -75,7 +79,7 @@ impl ScoreRequest {
     fn greatest_size(&self) -> f64 {
         match self {
             Self::Filter(_) | Self::Curve(..) => 1.0,
-            Self::Bm25(..) => f32::MAX.into(),
+            Self::Bm25(..) | Self::Sparse(..) => f32::MAX.into(),
             Self::Constant(value) => *value,
             Self::Distance(_, Literal::Float(origin)) => f64::MAX + origin.abs(),
             Self::Distance(_, Literal::Huge(_)) => f64::INFINITY,
@@ -95,6 +99,7 @@ impl ScoreRequest {
             Self::Bm25(name, keywords) => {
                 TextField::find(binder, name, "rank_by")?.bind_score(keywords)?
             }
+            Self::Sparse(name, weights) => Score::Sparse(weights.bind(binder.schema, name)?),
             Self::Filter(filter) => Score::Filter(filter.bind(binder)?),
             Self::Constant(value) => Score::Constant(*value),
             Self::Sum(parts) => Score::Sum(all(parts)?),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::binder::{Binder, Purpose};
 use super::deriving::{add_paths_to, guards_of_widening};
 use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS, MAX_SHORT_ID_BYTES};
+use super::packed::to_packed;
 use super::table::{check_distinct, check_value_count};
 use super::{Declaration, DeclaredType, Expression, Literal, Supplied, Table, VECTOR, embedding};
 use crate::{
@@ -107,7 +108,7 @@ impl WriteRequest {
         } else if self.ids().any(is_long) {
             Some(format!("an id of more than {MAX_SHORT_ID_BYTES} bytes"))
         } else {
-            schema.needs_format_8().then(|| "a `json` attribute, or a fraction in an `int`,".into())
+            schema.needs_format_8().then(|| "a sparse vector, a multi-vector, a `json` attribute, or a fraction in an `int`,".into())
         }
     }
 
@@ -369,7 +370,7 @@ fn bind_patches(table: &Table, rows: usize, schema: &Schema) -> Result<Vec<Patch
     let mut patches = vec![Patch::default(); rows];
     for_each_cell(table, schema, |row, (id, attribute), literal| {
         match literal {
-            Literal::Edit(arrays) if attribute.array => {
+            Literal::Edit(arrays) if attribute.array && attribute.packing.is_none() => {
                 let [added, removed] = arrays.each_ref().map(|it| typed(it, attribute, row));
                 let elements =
                     |value: Option<Value>| value.map_or(Vec::new(), |it| it.elements().into());
@@ -427,7 +428,10 @@ fn for_each_cell(
 
 /// The cell of that `row` as a value of `attribute`, unless it is null.
 fn typed(literal: &Literal, attribute: &Attribute, row: usize) -> Result<Option<Value>, Error> {
-    let value = literal.to_value(attribute.value_type());
+    let value = match attribute.packing {
+        Some(packing) => to_packed(literal, &attribute.name, packing)?,
+        None => literal.to_value(attribute.value_type()),
+    };
     if value.is_none() && !matches!(literal, Literal::Null) {
         let (name, shown) = (&attribute.name, DeclaredType::from(attribute));
         let hint = literal.hint(attribute.element);

@@ -14,6 +14,7 @@ mod groups;
 mod highlight;
 mod histogram;
 mod lookup;
+mod multi;
 mod nearest;
 mod ordered;
 mod parallel;
@@ -44,6 +45,7 @@ use self::computed::Computing;
 use self::cursor::Resuming;
 use self::groups::Groups;
 pub use self::lookup::TestedRows;
+use self::multi::ByMultiVector;
 use self::nearest::ByDistance;
 use self::ordered::ByField;
 pub use self::profiler::Profiler;
@@ -81,6 +83,7 @@ pub struct Search {
 
 enum Work {
     Nearest(Box<ByDistance>, ResultPage),
+    Multi(Box<ByMultiVector>, ResultPage),
     Ordered(ByField, ResultPage),
     Scored(Box<ByScore>, ResultPage),
     /// The ranking is done, but the page's cursor has yet to be found in it.
@@ -188,6 +191,9 @@ impl Search {
                         let search =
                             ByDistance::new(schema, attribute, vector, page.end(), effort, start);
                         search.map_or(Work::Nothing, |search| Work::Nearest(Box::new(search), page))
+                    }
+                    Ranking::Multi(query) => {
+                        Work::Multi(Box::new(ByMultiVector::new(query, page.end(), segments)), page)
                     }
                     Ranking::Field { field, descending } => {
                         Work::Ordered(ByField::new(field, descending, page.end(), segments), page)
@@ -306,7 +312,9 @@ impl Search {
                         + (segment_rows + tail_rows) * nanos
                 })
                 .sum(),
-            Work::Groups(_) | Work::Staged(_) | Work::Computing(_) => UNFORESEEN_NANOS,
+            Work::Groups(_) | Work::Staged(_) | Work::Computing(_) | Work::Multi(..) => {
+                UNFORESEEN_NANOS
+            }
             Work::Resuming(..) | Work::Reading(_) | Work::Nothing => 0,
         };
         (filter.as_ref().map_or(0, filtering), work)
@@ -423,6 +431,7 @@ impl Search {
                 (ranked, page)
             }
             Work::Resuming(resuming, page) => (resuming.run(page, scope, reader)?, page),
+            Work::Multi(search, page) => (search.run(scope, reader)?, page),
             Work::Scored(search, page) => (search.run(scope, reader)?, page),
             Work::Ordered(search, page)
                 if search.field() == Field::Id && page.projection == Projection::default() =>

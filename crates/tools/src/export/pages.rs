@@ -214,6 +214,9 @@ fn describes(schema: &Value, rows: &[Row]) -> bool {
 
 fn is_of_type(type_name: &str, value: &RawValue) -> bool {
     let json = value.get();
+    if crate::source::is_packed(type_name) {
+        return json.starts_with(if type_name.starts_with('{') { "{" } else { "[[" });
+    }
     if let Some(element) = type_name.strip_prefix("[]") {
         let elements = serde_json::from_str::<Vec<&RawValue>>(json);
         return elements.is_ok_and(|all| all.iter().all(|it| is_of_type(element, it)));
@@ -252,7 +255,7 @@ fn has_narrow_vector(schema: &Value) -> bool {
 }
 
 fn is_vector(attribute: &Value) -> bool {
-    attribute["ann"].is_object()
+    attribute["ann"].is_object() && attribute["ann"]["late_interaction"] != true
 }
 
 /// The row with each of its vectors as base64 of `f32`.

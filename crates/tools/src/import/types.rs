@@ -50,7 +50,9 @@ impl Types {
             };
             self.has_uuid_ids |= name == "id" && declared == "uuid";
             self.floats.extend(declared.ends_with("float").then(|| name.clone()));
-            self.jsons.extend((declared == "json").then(|| name.clone()));
+            self.jsons.extend(
+                (declared == "json" || crate::source::is_packed(declared)).then(|| name.clone()),
+            );
             // The namespace and `--schema` come first here, and override the file's schema lines.
             if self.typed.insert(name.clone()) && declared.ends_with("datetime") {
                 self.datetimes.insert(name.clone());

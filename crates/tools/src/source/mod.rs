@@ -21,7 +21,7 @@ pub use self::npy::Npy;
 use self::partition::Partition;
 pub(crate) use self::record::{
     Declarations, Declared, EXPORT_FAILED, EXPORT_KEY, ExportMark, Record, Records, SCHEMA_KEY,
-    Source, is_vector, is_vector_type, significant_digits, vector_declaration,
+    Source, is_packed, is_vector, is_vector_type, significant_digits, vector_declaration,
 };
 use self::record::{
     Reader, check_columns, check_is_plain_file, encode_vector, reading, repeated_column,

@@ -72,7 +72,14 @@ pub(crate) fn is_vector_type(declaration: &Value) -> bool {
 }
 
 pub(crate) fn is_vector(declaration: &Value) -> bool {
-    is_vector_type(declaration) || !matches!(declaration["ann"], Value::Null | Value::Bool(false))
+    let has_ann = !matches!(declaration["ann"], Value::Null | Value::Bool(false));
+    // A multi-vector has that too, but travels as nested lists.
+    is_vector_type(declaration) || has_ann && !declaration["type"].as_str().is_some_and(is_packed)
+}
+
+/// Whether it names a sparse vector or a multi-vector.
+pub(crate) fn is_packed(type_name: &str) -> bool {
+    type_name == "{}f16" || type_name.starts_with("[][")
 }
 
 pub(super) fn encode_vector(elements: &[f32]) -> Result<Box<RawValue>> {

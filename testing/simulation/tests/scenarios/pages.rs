@@ -7,7 +7,7 @@ use bytes::Bytes;
 use freshet_simulation::reference::{Vector, distance};
 use serde_json::{Value, json};
 
-use super::parts::{create_spread, segment_reads, with_small_nodes};
+use super::parts::{ROWS, create_spread, segment_reads, with_small_nodes};
 use super::spreading::create_pinned;
 use super::*;
 
@@ -84,6 +84,40 @@ fn the_holders_of_a_spread_namespace_take_part_in_a_page_and_know_its_name() {
             json!([{"$namespace": NAME, "n": 77}])
         );
         assert_eq!(segment_reads(client), 0, "no holder failed");
+    });
+}
+
+#[test]
+fn holders_search_sparse_vectors_and_multi_vectors() {
+    tell(with_small_nodes, async |client| {
+        create_spread(client).await;
+        let terms = json!({"type": "{}f16", "sparse_knn": {"distance_metric": "dot_product"}});
+        let row = |id: u64| json!({"id": id, "terms": {(id % 3).to_string(): id}, "tokens": [[id], [-9]]});
+        // A patch would show in the checked rows, so they go to a copy.
+        let path = || "/v2/namespaces/copy".to_owned();
+        client.manage("POST", path(), json!({"copy_from_namespace": NAME})).await;
+        for first in (0..ROWS).step_by(10) {
+            let rows = Vec::from_iter((first..first + 10).map(row));
+            let body = json!({"patch_rows": rows, "schema": {"terms": terms, "tokens": "[][1]i8"}});
+            client.manage("POST", path(), body).await;
+            client.await_index("copy").await;
+        }
+        let queries = json!([
+            {"rank_by": ["terms", "SparseKNN", {"1": 1, "2": 0.98}], "limit": 3},
+            {"rank_by": ["tokens", "ANN", [[50], [-9]]], "limit": 3},
+        ]);
+        let mut runs = Value::Null;
+        for _ in 0..30 {
+            let body = json!({"queries": queries, "profile": true});
+            let mut reply = client.manage("POST", path() + "/query", body).await;
+            assert_eq!(
+                [0, 1].map(|it| ids(&reply["results"][it])),
+                [[118, 119, 115], [50, 49, 51]]
+            );
+            runs = reply["profile"][0]["runs"].take();
+            sleep(ms(2_000)).await;
+        }
+        assert!(runs.as_u64() > Some(1), "it is spread by now");
     });
 }
 

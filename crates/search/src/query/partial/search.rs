@@ -172,7 +172,7 @@ impl Order {
             |leaf: &Score| matches!(leaf, Score::Attribute { .. } | Score::Distance(..));
         let keys = match ranking {
             Ranking::PerGroup { ranking, .. } => return Self::new(ranking, snapshot, projection),
-            Ranking::Nearest { .. } => return Self::Distance,
+            Ranking::Nearest { .. } | Ranking::Multi(_) => return Self::Distance,
             Ranking::Score(score) if score.leaves().into_iter().any(is_valued) => {
                 projection.widen(score.fields());
                 return Self::Score(Some(Box::new(DocumentScorer::new(snapshot, score.clone()))));

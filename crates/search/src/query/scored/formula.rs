@@ -5,7 +5,10 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use freshet_model::{Bm25, Curve, Field, Filter, Measure, Number, Score, Worth};
+use freshet_model::{
+    Bm25, Curve, Document, Field, Filter, MAX_SCORE, Measure, Number, Scalar, Score, SparseQuery,
+    Worth,
+};
 
 use crate::corpus::Corpus;
 use crate::index::text::{Ceiling, Terms};
@@ -38,10 +41,30 @@ impl Function {
     /// Under a `Decay`, a null is worth NaN. That tells it from 0, which the curve would rank first.
     /// Such a formula is not bounded, so nothing but [`Formula::evaluate`] sees the worth.
     pub fn worth(&self, value: Option<Number>) -> Worth {
+        if self.sparse().is_some() {
+            return 0.0.into();
+        }
         if self.is_under_decay && value.is_none() {
             return f64::NAN.into();
         }
         self.score.given_attribute(value).unwrap_or(0.0.into()).times(self.weight).clamped()
+    }
+
+    /// Set if it is the product with this, and so reads no number.
+    pub fn sparse(&self) -> Option<&SparseQuery> {
+        if let Score::Sparse(query) = &self.score { Some(query) } else { None }
+    }
+
+    /// Its worth where that `product` is known.
+    pub fn weighted(&self, product: f64) -> f64 {
+        (product * self.weight).min(MAX_SCORE)
+    }
+
+    pub fn worth_in(&self, document: &Document) -> Worth {
+        match self.sparse() {
+            Some(query) => self.weighted(query.dot(document.get(query.attribute))).into(),
+            None => self.worth(document.scalar(self.field).and_then(Scalar::to_number)),
+        }
     }
 }
 
@@ -108,6 +131,11 @@ impl Formula {
                 self.first_leaves.push(self.term_count() + query.terms.count());
                 self.queries.push((query, weight));
                 Node::Query(self.queries.len() - 1)
+            }
+            Score::Sparse(ref query) => {
+                let field = Field::Attribute(query.attribute);
+                self.functions.push(Function { field, score, weight, is_under_decay: false });
+                Node::Function(self.functions.len() - 1)
             }
             Score::Filter(filter) => {
                 filters.push(filter);

@@ -8,6 +8,7 @@ mod formula;
 mod leaf;
 mod maxscore;
 mod scorer;
+mod sparse;
 mod terms;
 mod text_cost;
 mod ties;
@@ -79,6 +80,9 @@ impl ByScore {
         let terms = queries.map(|(query, _)| ranking_nanos(snapshot, query));
         let valued = self.worths.len() as u64 + u64::from(!self.formula.is_bounded);
         let row_nanos = self.filters.len() as u64 * SCORED_ROW_NANOS + valued * VALUED_ROW_NANOS;
+        let keys =
+            self.formula.functions.iter().filter_map(|it| Some(it.sparse()?.terms.len() as u64));
+        let row_nanos = row_nanos + keys.sum::<u64>() * VALUED_ROW_NANOS;
         terms.sum::<u64>() + snapshot.size().rows * row_nanos
     }
 
@@ -182,7 +186,7 @@ impl ByScore {
             Ok::<_, ReadError>(())
         };
         // A document that scores 0 is left out, unless the score reads an attribute.
-        let (count, takes_zeros) = (self.count, !functions.is_empty());
+        let (count, takes_zeros) = (self.count, functions.iter().any(|it| it.sparse().is_none()));
         let (mut best, mut first) = (Best::new(count, takes_zeros), 0);
         if let Some(helpers) = Helpers::ask(segments, || self.cost_nanos(snapshot)) {
             let threshold = Arc::<AtomicU64>::default();

@@ -1,7 +1,7 @@
 //! Scores single documents that are already in hand, exactly as a ranking would have.
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_model::{Document, Filter, Measure, Scalar, Score, Worth};
+use freshet_model::{Document, Filter, Measure, Score, Worth};
 
 use super::formula::{Formula, TermScorer};
 use super::terms::Gathering;
@@ -59,8 +59,7 @@ impl DocumentScorer {
 
     /// Those of the formula's functions.
     fn worths(&self, document: &Document) -> impl Iterator<Item = Worth> {
-        let functions = self.formula.functions.iter();
-        functions.map(|it| it.worth(document.scalar(it.field).and_then(Scalar::to_number)))
+        self.formula.functions.iter().map(|it| it.worth_in(document))
     }
 
     fn worth(&self, document: &Document) -> Worth {

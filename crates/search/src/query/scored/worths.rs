@@ -5,8 +5,10 @@
 
 use freshet_format::ReadError;
 use freshet_model::{ScalarType, Schema, Worth};
+use zerocopy::{FromBytes, IntoBytes};
 
 use super::formula::Function;
+use super::sparse::SparseScan;
 use crate::key::Key;
 use crate::query::scope::{SegmentScope, type_of_field};
 use crate::query::values::ValueScan;
@@ -16,6 +18,7 @@ use crate::{Chunk, bitmap};
 #[derive(Default)]
 pub(super) struct Worths {
     scan: ValueScan,
+    sparse: SparseScan,
     rows: Rows,
 }
 
@@ -59,9 +62,18 @@ impl Worths {
         function: &Function,
         scope: &mut SegmentScope,
     ) -> Result<(), ReadError> {
-        let Self { scan, rows } = self;
+        let Self { scan, sparse, rows } = self;
         if rows.cells.is_empty() {
             *rows = Rows::new(function, scope.schema, scope.live.segment.rows(), scope.window);
+        }
+        if let Some(query) = function.sparse() {
+            if !matches!(sparse, SparseScan::Done) {
+                let sums =
+                    <[f64]>::mut_from_bytes(rows.cells.as_mut_bytes()).expect("both have 64 bits");
+                sparse.run(query, scope, |row, product| sums[row as usize] += product)?;
+                sums.iter_mut().for_each(|sum| *sum = function.weighted(*sum));
+            }
+            return Ok(());
         }
         // A column gives the rows of one value together.
         let mut last = (None, function.worth(None));
@@ -82,11 +94,13 @@ impl Worths {
     ) -> Self {
         let mut rows = Rows::new(function, schema, chunk.documents().len() as u32, window);
         for (document, row) in chunk.documents().iter().zip(0..) {
-            if let Some(key) = document.scalar(function.field).map(Key::of) {
+            if function.sparse().is_some() {
+                rows.cells[row as usize] = function.worth_in(document).to_f64().to_bits();
+            } else if let Some(key) = document.scalar(function.field).map(Key::of) {
                 rows.set(row, key, rows.worth_of(function, key));
             }
         }
-        Self { scan: ValueScan::default(), rows }
+        Self { rows, ..Self::default() }
     }
 
     /// It is 0 beyond the last row.
