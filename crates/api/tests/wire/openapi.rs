@@ -7,15 +7,11 @@ use freshet_model::Error;
 
 use crate::fixture::json;
 
-/// Known to the parser only so that it can name them when it refuses.
-const NOT_BUILT: &str = "sparse_knn";
-
 /// The names that serde lists when it refuses an unknown one.
 fn listed<T>(refusal: Result<T, Error>) -> BTreeSet<String> {
     let message = refusal.err().expect("a refusal").to_string();
     let (_, names) = message.split_once("expected one of").expect("a list of names");
-    let names = names.split('`').skip(1).step_by(2);
-    names.filter(|name| !NOT_BUILT.split(' ').any(|later| later == *name)).map(Into::into).collect()
+    names.split('`').skip(1).step_by(2).map(Into::into).collect()
 }
 
 #[test]

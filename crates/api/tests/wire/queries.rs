@@ -188,7 +188,7 @@ fn bad_queries_are_refused() {
         400 | is not enabled | {"top_k": 1, "rank_by": ["title", "BM25", "text"]}
         400 | expecting string | {"top_k": 1, "rank_by": ["body", "BM25", ["text"]]}
         422 | unknown field | {"top_k": 1, "rank_by": ["body", "BM25", "text", {"prefix": true}]}
-        400 | `SparseKNN` is not supported | {"top_k": 1, "rank_by": ["v", "SparseKNN", {"a": 1}]}
+        400 | no such attribute of the type | {"top_k": 1, "rank_by": ["v", "SparseKNN", {"a": 1}]}
         400 | must not be negative | {"top_k": 1, "rank_by": ["Product", -1, ["body", "BM25", "a"]]}
         400 | cannot stand inside | {"top_k": 1, "rank_by": ["Sum", [["vector", "ANN", [1, 2]]]]}
         400 | must not be negative | {"top_k": 1, "rank_by": ["Sum", [["Attribute", "year"], 5]]}

@@ -135,8 +135,8 @@ fn bad_declarations_are_refused() {
         400 | []string | "title": {"full_text_search": {"tokenizer": "pre_tokenized_array"}}
         400 | must not start with `$` | "$new": "int"
         400 | given twice | "new": "int", "new": "int"
-        400 | `[][2]f32` is not supported | "new": "[][2]f32"
-        400 | `{}f16` is not supported | "new": "{}f16"
+        400 | 1 to 10752 dimensions | "new": "[][0]f32"
+        422 | unknown type | "new": "{}f32"
         400 | `[]bytes` is not supported | "new": "[]bytes"
         400 | cannot be `filterable` | "new": {"type": "bytes", "filterable": true}
         400 | not a string | "year": {"regex": true}

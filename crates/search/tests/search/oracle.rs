@@ -89,6 +89,7 @@ fn sort(
 ) {
     match *ranking {
         Ranking::Score(_) => unreachable!("the tests of text have a model of their own"),
+        Ranking::Multi(_) => unreachable!("the conformance tests have a model of this"),
         Ranking::Nearest { .. } => matches.sort_by_cached_key(|it| distance(it).map(f32::to_bits)),
         Ranking::Field { field, descending: false } => matches.sort_by_key(|it| it.field(field)),
         Ranking::Field { field, descending: true } => {

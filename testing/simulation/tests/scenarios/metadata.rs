@@ -218,6 +218,8 @@ fn nothing_that_an_older_build_would_misread_is_written_until_the_feature_is_on(
             json!({"upsert_rows": [{"id": "y", "n": 0.5}]}),
             json!({"upsert_rows": [{"id": "y", "source": {}}]}),
             json!({"schema": {"source": "json"}}),
+            json!({"schema": {"terms": "{}f16"}}),
+            json!({"schema": {"tokens": "[][2]f32"}}),
             json!({"schema": {"n": "float"}}),
             json!({"deletes": ["y"], "write_condition": {"none_match": ["n", "Eq", 2]}}),
         ] {

@@ -92,6 +92,7 @@ impl Model<'_> {
         let scores: Vec<f64> = match score {
             Score::Sum(parts) => combine(parts, |left, right| left + right),
             Score::Max(parts) => combine(parts, f64::max),
+            Score::Sparse(_) => unreachable!("the conformance tests have a model of this"),
             Score::Constant(value) => vec![*value; self.documents.len()],
             Score::Filter(filter) => {
                 self.documents.values().map(|it| f64::from(self.passes(filter, it))).collect()
