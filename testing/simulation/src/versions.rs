@@ -58,7 +58,7 @@ pub(crate) fn in_segment(bytes: &[u8]) -> Versions {
 fn decode(bytes: &[u8], id: u64, mark_place: usize) -> Option<Version> {
     let (_, mut rest) = take_from_bytes::<u64>(bytes).ok().filter(|(found, _)| *found == id)?;
     let (mut last_attribute, mut numbers, mut has_mark) = (None, Vec::new(), false);
-    while let Ok(((attribute, false, value), after)) = take_from_bytes::<(u16, bool, &[u8])>(rest)
+    while let Ok(((attribute, is_array, value), after)) = take_from_bytes::<(u16, bool, &[u8])>(rest)
         && Some(attribute) > last_attribute
         // Every value has a tag. The length of the next block can pass for a cell that has none.
         && !value.is_empty()
@@ -70,7 +70,7 @@ fn decode(bytes: &[u8], id: u64, mark_place: usize) -> Option<Version> {
             Some((&UINT, digits)) => take_from_bytes::<u64>(digits).ok().map(|it| it.0),
             _ => None,
         };
-        numbers.extend(number);
+        numbers.extend(number.filter(|_| !is_array));
         has_mark |= bytes.len() - after.len() == mark_place + wire::MARK_BYTES;
         (last_attribute, rest) = (Some(attribute), after);
     }

@@ -102,6 +102,8 @@ pub fn document(id: u64, row @ Row { born, stamp, score, shape }: Row) -> Value 
     if shape.has_metadata {
         let page = page(born, id).map_or(json!("none"), |it| below_zero(it).into());
         document["meta"] = json!({"at": {"page": page}, "by": [{"born": born}, null]});
+        document["terms"] = json!({page.to_string(): 1.0, "any": 0.5});
+        document["tokens"] = json!([vector, vector]);
     }
     if shape.has_weight {
         let halves = half_weights(born, id);
@@ -177,6 +179,11 @@ fn write_body(batch: &Batch) -> Value {
     }
     if !batch.upserts.is_empty() {
         body["distance_metric"] = "euclidean_squared".into();
+        if shape.has_metadata {
+            let sparse_knn = json!({"distance_metric": "dot_product"});
+            body["schema"]["terms"] = json!({"type": "{}f16", "sparse_knn": sparse_knn});
+            body["schema"]["tokens"] = "[][4]f16".into();
+        }
         if shape.has_second_vector {
             body["schema"]["second"] =
                 json!({"type": "[3]f16", "ann": true, "nullable": shape.has_text});
@@ -236,6 +243,11 @@ fn query_body(query: &Query) -> Option<Value> {
         Query::Shaped(ref shaped) => shaped_body(shaped),
         Query::Related(Related::OnPage(page)) => {
             rows_where(json!(["meta.at.page", "Eq", below_zero(page)]))
+        }
+        Query::Related(Related::Weighing(page)) => {
+            let mut body = rows_where(Value::Null);
+            body["rank_by"] = json!(["terms", "SparseKNN", {below_zero(page).to_string(): 2}]);
+            body
         }
         Query::Related(Related::Heavier(least)) => {
             leniently(rows_where(json!(["weight", "Gt", below_zero(least)])))
@@ -451,6 +463,7 @@ fn parse_row(query: &Query, value: &Value) -> Option<(u64, Row)> {
         Query::Shaped(Shaped::Different { to, .. }) => {
             expected["$dist"] = (distance(to, Space::First.vector(born, id)) as f64).into();
         }
+        Query::Related(Related::Weighing(_)) => expected["$dist"] = 2.0.into(),
         // It depends on every other row, so the checker judges it.
         Query::Keywords { .. } | Query::Shaped(Shaped::Hybrid { .. }) => {
             expected["$dist"] = value["$dist"].clone()

@@ -24,6 +24,8 @@ pub(super) fn scores_of(rows: &Rows, ids: &[u64]) -> BTreeSet<u64> {
 pub enum Related {
     /// The rows with this [`page`], if that path is declared.
     OnPage(u64),
+    /// The same rows, by the key that their sparse vectors have for it.
+    Weighing(u64),
     /// Those whose weight is above this.
     Heavier(u64),
     /// Those that have the score of one of the rows with these ids, by a subquery.
@@ -42,7 +44,9 @@ impl Related {
         };
         match self {
             Self::OnPage(_) if !options.has_path => Answer::Disallowed,
-            Self::OnPage(sought) => passing(&|id, row| page(row.born, id) == Some(*sought)),
+            Self::OnPage(sought) | Self::Weighing(sought) => {
+                passing(&|id, row| page(row.born, id) == Some(*sought))
+            }
             Self::Heavier(least) => passing(&|id, row| half_weights(row.born, id) > 2 * least),
             Self::PeersOf(ids) => {
                 let scores = scores_of(rows, ids);

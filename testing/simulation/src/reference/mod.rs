@@ -371,6 +371,7 @@ impl Query {
             Self::Nearest { space, below, .. } => *space == Space::Second || below.is_some(),
             Self::Keywords { below, .. } => below.is_some(),
             Self::Count(_)
+            | Self::Related(Related::Weighing(_))
             | Self::Shaped(
                 Shaped::Glob(_) | Shaped::Sorted { .. } | Shaped::Groups | Shaped::Largest(_),
             ) => true,

@@ -56,6 +56,7 @@ impl Workload {
         Query::Related(match dice.within(0..=3) {
             0 => Related::OnPage(dice.within(0..=3)),
             1 if self.plan().shape.has_weight => Related::Heavier(dice.within(0..=3)),
+            2 => Related::Weighing(dice.within(0..=3)),
             _ => Related::PeersOf(self.ids()),
         })
     }
