@@ -19,7 +19,23 @@ Both are one field, `packing`, on an attribute. So logs, merges, copies, undo, b
 
 ## Timings
 
-TIMINGS
+One node and its indexer on three busy cores, a development build, warm. These are medians in milliseconds at a Python client, with the worst run in brackets. The data is made up: rows have 100 of 30,000 keys, and rows and queries both follow Zipf's law, so most queries have keys that nearly every row has.
+
+| Top 10 | 2,000 rows | 100,000 rows |
+|---|--:|--:|
+| `SparseKNN`, 5 keys | 1.5 (2.3) | 9.2 (38) |
+| 30 keys | 2.0 (9.1) | 18 (38) |
+| 30 keys, and a filter that passes 0.1% | 1.7 (11) | 9.7 (16) |
+| `BM25` of 30 such words | 1.9 (6.3) | 4.3 (19) |
+
+So the lack of pruning costs four times BM25's time at 100,000 rows, and the time grows with the rows. Nothing larger was tried. An entry is billed as its key and eight bytes more.
+
+| 32 vectors against 100 in each row, of 128 `f16` | 200 rows | 3,000 rows |
+|---|--:|--:|
+| Every row | 29 (34) | 202 (287) |
+| A filter of 100 ids | 15 (19) | 8.0 (14) |
+
+That is about 70 microseconds a row, on one thread.
 
 ## Checks
 
