@@ -5,7 +5,7 @@ use freshet_bucket::StoreError;
 use freshet_storage::paths::MARKERS;
 use futures::FutureExt;
 use serde_json::{Value, json};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use super::backup_stores::{Operator, restore_with_a_pause};
 use super::undo::{HOUR, MINUTE, path};
@@ -31,15 +31,18 @@ fn rows_that_a_slow_restore_brings_back_hidden_are_purged_by_their_deadline() {
 /// Gives the key and the body of the segment that has yet to land.
 async fn kill_a_restore_amid_an_upload(client: &Client) -> (String, bytes::Bytes) {
     create(client).await;
-    let (storage, sent) = (&client.fleet.world.storage, std::sync::OnceLock::new());
+    let (storage, (tell, mut sent)) = (&client.fleet.world.storage, mpsc::channel(1));
     let restore = restore_with_a_pause(client, async |segment| {
         sleep(ms(1_000)).await;
-        sent.set((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
+        tell.try_send((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
         storage.overwrite(segment, None);
         sleep(HOUR).await;
     });
-    assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
-    sent.into_inner().unwrap()
+    tokio::select! {
+        biased;
+        _ = restore => panic!("it was to be killed"),
+        sent = sent.recv() => sent.unwrap(),
+    }
 }
 
 #[test]
