@@ -18,6 +18,7 @@ use crate::health::Access;
 use crate::link::Link;
 use crate::pace::{Pace, Timeouts, longest_transfer};
 use crate::queue::{Cost, Permit, Priority};
+use crate::rate::Sent;
 use crate::resends::Cause;
 use crate::{Progress, StoreError};
 
@@ -156,7 +157,7 @@ struct Attempt<'a, T> {
     /// calls would go unseen and the threshold sink. A retry counts afresh, or an outage would
     /// pass for slowness and delay the recovery from it.
     since: Instant,
-    sent: Instant,
+    sent: Sent,
     /// `None` for the first.
     cause: Option<Cause>,
 }
@@ -405,9 +406,10 @@ where
         let label = cause.map_or("first", Cause::label);
         counter!("freshet_bucket_requests_total", "kind" => self.kind.name, "cause" => label)
             .increment(1);
-        let (in_doubt, sent) = (!self.all_refused() && !self.was_throttled, self.host.now());
+        let (in_doubt, now) = (!self.all_refused() && !self.was_throttled, self.host.now());
+        let sent = self.link.throttle.number(now);
         self.outstanding.push(Attempt { reply: (self.make)(in_doubt), since, sent, cause });
-        (self.last_sent, self.retry_at, self.hedges_denied, self.has_sent) = (sent, None, 0, true);
+        (self.last_sent, self.retry_at, self.hedges_denied, self.has_sent) = (now, None, 0, true);
     }
 
     fn back_off(&mut self) {

@@ -52,6 +52,7 @@ pub(crate) const NO_BYTES: Cost = Cost { requests: 1, bytes: 0 };
 
 pub(crate) struct Kinds {
     get: Kind,
+    background: Kind,
     replay: Kind,
     range: Kind,
     deferrable: Kind,
@@ -100,6 +101,7 @@ pub struct Bucket {
     pub(crate) link: Arc<Link>,
     run: Option<Arc<Run>>,
     is_sparing: bool,
+    is_in_background: bool,
     room: Arc<Room>,
     relays: Arc<Semaphore>,
     pub(crate) doubt: Doubt,
@@ -112,6 +114,7 @@ impl Bucket {
         let (read, write) = (Some(Access::Read), Some(Access::Write));
         let kinds = Kinds {
             get: Kind::new("get", Priority::Lookup, read, 1),
+            background: Kind::new("background_get", Priority::Upkeep, None, 2),
             replay: Kind::new("replay", Priority::Replay, read, 1),
             range: Kind::new("range", Priority::Range, read, 1),
             deferrable: Kind::new("range", Priority::Deferrable, read, 1),
@@ -131,6 +134,7 @@ impl Bucket {
             link: Arc::new(Link::new()),
             run: None,
             is_sparing: false,
+            is_in_background: false,
             room: Arc::new(Room::new()),
             relays: Arc::new(Semaphore::new(MAX_RELAYED_COPIES)),
             doubt: Doubt::default(),
@@ -148,6 +152,11 @@ impl Bucket {
     /// each costs a few more requests. The caller must not keep their bytes.
     pub fn sparing(&self) -> Self {
         Self { is_sparing: true, ..self.replaying() }
+    }
+
+    /// The same bucket, for [getting](Self::get) small objects that nobody waits for. Those reads give way to all others.
+    pub fn in_background(&self) -> Self {
+        Self { is_in_background: true, ..self.clone() }
     }
 
     /// The queue in which every call takes its turn. A caller that has a priority of its own, or may
@@ -287,7 +296,8 @@ impl Bucket {
     ) -> Result<Option<Object>, Unreachable> {
         let Some(run) = &self.run else {
             let attempt = || self.store.get_watched(key, None, progress);
-            return self.call(&self.kinds.get, key, progress, attempt).await;
+            let kind = if self.is_in_background { &self.kinds.background } else { &self.kinds.get };
+            return self.call(kind, key, progress, attempt).await;
         };
         let read = |limit: Option<u64>| self.get_in_run(run, key, limit.map(|it| 0..it), progress);
         if self.is_sparing { self.room.get(read).boxed().await } else { read(None).await }
@@ -315,6 +325,7 @@ impl Bucket {
             .increment(1);
         let sent = self.host.now();
         self.link.throttle.charge(EVERYWHERE, sent);
+        let numbered = self.link.throttle.number(sent);
         let (mut read, limit) = (self.store.get(key, None), sent + SINGLE_REQUEST_LIMIT);
         let late_at = limit.min(sent + self.link.transfers.late_after());
         let mut reply = self.host.until(late_at, &mut read).await;
@@ -328,7 +339,7 @@ impl Bucket {
         if !matches!(reply, Err(StoreError::Throttled(_))) {
             self.link.monitor.lock().note_delay(self.host.now() - sent);
         }
-        self.link.throttle.note(EVERYWHERE, &reply, true, sent, self.host.now());
+        self.link.throttle.note(EVERYWHERE, &reply, true, numbered, self.host.now());
         reply.map_err(|error| {
             counter!("freshet_bucket_calls_failed_total", "kind" => "get_once").increment(1);
             Unreachable::new(error.to_string())

@@ -24,6 +24,7 @@ pub mod queue;
 mod rate;
 mod resends;
 mod rewrites;
+mod runs;
 mod settle;
 mod sparing;
 mod store;

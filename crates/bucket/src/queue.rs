@@ -42,7 +42,7 @@ pub enum Priority {
     Deferrable,
     /// Writing a segment.
     Write,
-    /// Listing, copying and deleting.
+    /// Listing, copying, deleting, and reading ahead of any need.
     Upkeep,
 }
 

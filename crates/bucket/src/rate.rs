@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
+use crate::runs::Runs;
+
 /// Enough for the roster, the pulse and one commit after another.
 const MIN_RATE: f64 = 15.0;
 /// Rates are averaged over about this long.
@@ -48,6 +50,10 @@ const MAX_LENIENT_SPELLS: u32 = 3;
 const LENIENT_REFUSALS: f64 = 0.45;
 /// The faster a process sends, the longer its runs of bad luck. So it takes this share of a second's requests more.
 const EXCESS_PER_RATE: f64 = 0.03;
+/// For this long after [runs](crate::runs) have shown a limit, a process bears only so many refusals a second, however
+/// quickly it sends. So the fastest is cut first, and the shares even out.
+const CERTAIN_FOR: Duration = Duration::from_secs(20);
+const REFUSALS_PER_SECOND: f64 = 2.0;
 
 /// A round lasts this long from its first answer, and until it has had so many.
 const ROUND: Duration = Duration::from_millis(300);
@@ -64,6 +70,13 @@ const GROWTH_AFTER_ONE_QUEUE: f64 = 0.4;
 const STEADY: RangeInclusive<f64> = 0.9..=1.2;
 /// After so many steady rounds, each with a cut, and none of draining, the store is merely slow.
 const MAX_FUTILE_ROUNDS: u32 = 3;
+
+/// When a request was sent, and as which of the process's.
+#[derive(Clone, Copy)]
+pub(crate) struct Sent {
+    pub at: Instant,
+    number: u64,
+}
 
 /// Events a second.
 #[derive(Default)]
@@ -117,6 +130,10 @@ pub(crate) struct Rate {
     answered: Frequency,
     /// The refusals beyond the usual share, since there were last fewer.
     excess: f64,
+    requests: u64,
+    runs: Runs,
+    /// Until when refusals are known to come from a limit.
+    certain_until: Instant,
     /// Since when every cut has left a low rate.
     low_since: Option<Instant>,
     is_lenient: bool,
@@ -139,6 +156,9 @@ impl Rate {
             accepted: Frequency::default(),
             answered: Frequency::default(),
             excess: 0.0,
+            requests: 0,
+            certain_until: Instant::default(),
+            runs: Runs::default(),
             low_since: None,
             is_lenient: false,
             lenient_spells: 0,
@@ -179,17 +199,28 @@ impl Rate {
         self.accepted.add(1.0, now);
     }
 
-    /// The store has told a request that was `sent` then to slow down.
-    pub fn note_refusal(&mut self, sent: Instant, now: Instant) {
+    /// Call it as each request leaves.
+    pub fn number(&mut self, at: Instant) -> Sent {
+        self.requests += 1;
+        Sent { at, number: self.requests }
+    }
+
+    /// The store has told a request to slow down.
+    pub fn note_refusal(&mut self, Sent { at: sent, number }: Sent, now: Instant) {
         self.accepted.add(-fading(sent, now), now);
+        let is_in_run = self.runs.note_refusal(number);
+        if is_in_run {
+            (self.certain_until, self.is_lenient) = (now + CERTAIN_FOR, false);
+        }
         self.note_outcome(true, sent);
-        let accepted = self.accepted.at(now);
-        if self.excess < MIN_EXCESS + EXCESS_PER_RATE * accepted {
+        let (accepted, is_certain) = (self.accepted.at(now), now < self.certain_until);
+        let bad_luck = if is_certain { 0.0 } else { EXCESS_PER_RATE * accepted };
+        if self.excess < MIN_EXCESS + bad_luck && !(is_in_run && sent > self.last_cut) {
             return;
         }
         let rate = accepted.min(self.limit.unwrap_or(accepted)) * AFTER_CUT;
         self.cut(rate, now);
-        self.low_since = (rate < LOW_RATE).then(|| self.low_since.unwrap_or(now));
+        self.low_since = (rate < LOW_RATE && !is_certain).then(|| self.low_since.unwrap_or(now));
         let wait = LENIENT_AFTER * 3_u32.pow(self.lenient_spells.min(MAX_LENIENT_SPELLS));
         self.is_lenient = self.low_since.take_if(|since| now >= *since + wait).is_some();
         self.lenient_spells += u32::from(self.is_lenient);
@@ -225,6 +256,9 @@ impl Rate {
         // What was sent before a cut says nothing of the new rate.
         if sent >= self.last_cut {
             let usual = match self.limit {
+                _ if sent < self.certain_until => {
+                    REFUSALS_UNDER_LIMIT.min(REFUSALS_PER_SECOND / self.accepted.at(sent))
+                }
                 _ if self.is_lenient => LENIENT_REFUSALS,
                 Some(_) => REFUSALS_UNDER_LIMIT,
                 None => USUAL_REFUSALS,

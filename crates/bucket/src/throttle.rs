@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 
 use crate::StoreError;
 use crate::queue::Priority;
-use crate::rate::Rate;
+use crate::rate::{Rate, Sent};
 
 /// Stands for every key.
 pub(crate) const EVERYWHERE: &str = "";
@@ -212,13 +212,18 @@ impl Throttle {
         Some(pause)
     }
 
-    /// Learns from the `reply` to a request for `key`, which was `sent` then.
+    /// Call it as each request leaves whose reply is to be [noted](Self::note).
+    pub fn number(&self, now: Instant) -> Sent {
+        self.0.lock().rate.number(now)
+    }
+
+    /// Learns from the `reply` to a request for `key`.
     pub fn note<T>(
         &self,
         key: &str,
         reply: &Result<T, StoreError>,
         is_small: bool,
-        sent: Instant,
+        sent: Sent,
         now: Instant,
     ) {
         let mut state = self.lock(now);
@@ -228,8 +233,8 @@ impl Throttle {
                 state.rate.note_refusal(sent, now);
                 state.bind(folder(key), now);
             }
-            Err(StoreError::Failed(_)) => state.rate.note_failure(sent, now),
-            _ => state.rate.note_answer(is_small, sent, now),
+            Err(StoreError::Failed(_)) => state.rate.note_failure(sent.at, now),
+            _ => state.rate.note_answer(is_small, sent.at, now),
         }
         if state.rate.is_queueing() && state.rate.last_answer() == now {
             state.bind(EVERYWHERE, now);
