@@ -30,6 +30,7 @@ use crate::cleanup::ended_digests;
 use crate::cleanup::live_keys;
 use crate::cleanup::sweep::Sweeper;
 use crate::follower_rpc::{self, Following, start_follower};
+use crate::inventory::stocktaking;
 use crate::placement::ReplicaSet;
 use crate::registry::Registry;
 use crate::registry::intent::{Creation, Intent};
@@ -76,7 +77,7 @@ pub struct Namespaces {
 }
 
 impl Namespaces {
-    /// Starts with nothing open. No request is made until a namespace is asked for.
+    /// Starts with nothing open.
     pub fn start(
         host: Host,
         bucket: Bucket,
@@ -95,6 +96,7 @@ impl Namespaces {
             _ = futures::join!(audits, revocations)
         }));
         host.detach(vital::task("sweeps", sweeper.clone().run()));
+        host.detach(vital::task("stocktaking", stocktaking::run(registry.clone())));
         host.detach(vital::task("digests", ended_digests::run(registry.context.clone())));
         host.detach(vital::task("census", census::run(registry.context.clone(), sweeper.clone())));
         host.detach(vital::task("live keys", live_keys::run(registry.context.clone())));

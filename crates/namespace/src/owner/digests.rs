@@ -17,12 +17,14 @@ use freshet_storage::head::digests::{DigestInfo, Digests};
 use freshet_storage::head::{Head, ReceiptsInfo};
 use freshet_storage::receipts::brief_answer::BriefAnswer;
 use freshet_storage::receipts::digest::{GAP, TRACE_BYTES, Trace, Traces, effect_in};
-use freshet_storage::receipts::{Effect, Gap, Receipt, RequestHash, read_receipts};
+use freshet_storage::receipts::{Effect, Gap, Receipt, RequestHash};
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::owner::collect::Collector;
+use crate::owner::early_receipts::EarlyReceipts;
 use crate::owner::head_change::{HeadChange, change_head};
-use crate::owner::saved_receipts::has_outline;
+use crate::owner::saved_receipts::{has_outline, read_object};
 use crate::owner::tenure::Tenure;
 use crate::receipts::digesting::{HeldTraces, Records};
 use crate::receipts::duplicates::{Earlier, Traced};
@@ -137,8 +139,7 @@ async fn store_digest(tenure: &Tenure) -> Result<Digests, Error> {
 }
 
 async fn read_traces(tenure: &Tenure, info: ReceiptsInfo) -> Result<Vec<Trace>, Error> {
-    let bucket = &tenure.context.bucket;
-    let receipts = match read_receipts(bucket, &tenure.name, &info).await {
+    let receipts = match read_object(tenure, &info).await {
         Err(Error::Damaged(_)) if !tenure.head.lock().await.head.names_receipts(info.object) => {
             return Err(unavailable("the receipts were collected while they were read"));
         }
@@ -257,6 +258,8 @@ impl LookUp<'_> {
         if digests.gap_until > Some(now) {
             return Ok(Some(Effect::UNKNOWN));
         }
+        let early = self.tenure.early_receipts.lock().clone();
+        OptionFuture::from(early.map(EarlyReceipts::await_digests)).await;
         let with_hashes = |info| self.hashes.iter().map(move |hash| (info, *hash));
         let wanted = Vec::from_iter(digests.current(now).into_iter().flat_map(with_hashes));
         let reads = stream::iter(wanted).map(|(info, hash)| self.in_digest(info, hash, now));

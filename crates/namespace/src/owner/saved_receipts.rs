@@ -99,7 +99,10 @@ pub(crate) fn has_outline(all: &[ReceiptsInfo], info: &ReceiptsInfo) -> bool {
     all.windows(2).any(|pair| pair[0] == *info && pair[1].last_issued == info.last_issued)
 }
 
-async fn read_object(tenure: &Tenure, info: &ReceiptsInfo) -> Result<Vec<Receipt>, Error> {
+pub(crate) async fn read_object(
+    tenure: &Tenure,
+    info: &ReceiptsInfo,
+) -> Result<Vec<Receipt>, Error> {
     let early = tenure.early_receipts.lock().clone();
     if let Some(early) = early
         && let Some(receipts) = early.get(info.object).await

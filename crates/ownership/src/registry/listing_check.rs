@@ -5,8 +5,8 @@
 //! and so does the first "not found" for a name.
 //!
 //! A listing can take ten round trips, so requests are normally answered meanwhile. But objects are put back
-//! while the cluster is stopped, so after a start they wait for it. They never wait for longer than
-//! [`MAX_WAIT`], or throttled listings would keep a restarted cluster from serving.
+//! while the cluster is stopped, so after a start they wait for it, until the [inventory](crate::inventory) has cleared
+//! their name. They never wait for longer than [`MAX_WAIT`], or throttled listings would keep a restarted cluster from serving.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +28,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::inventory::Inventory;
 use crate::transfer::claim;
 use crate::transfer::listing::{Listed, Listing, only_damage};
 
@@ -43,17 +44,18 @@ const MAX_ABSENT_NAMES: usize = 256;
 const CONCURRENT_IN_BACKGROUND: usize = 64;
 
 /// Makes one node's listings for its openings.
-pub(super) struct Lister {
+pub(crate) struct Lister {
     context: Arc<Context>,
+    inventory: Arc<Inventory>,
     /// When each name that was found absent was last listed.
     absent_names: Mutex<BTreeMap<Name, Instant>>,
     background_turns: Semaphore,
 }
 
 impl Lister {
-    pub fn new(context: Arc<Context>) -> Arc<Self> {
+    pub fn new(context: Arc<Context>, inventory: Arc<Inventory>) -> Arc<Self> {
         let background_turns = Semaphore::new(CONCURRENT_IN_BACKGROUND);
-        Arc::new(Self { context, absent_names: Mutex::default(), background_turns })
+        Arc::new(Self { context, inventory, absent_names: Mutex::default(), background_turns })
     }
 
     fn admits_absent(&self, name: &Name) -> bool {
@@ -69,17 +71,25 @@ impl Lister {
         work.await
     }
 
-    /// Until when requests wait for a listing that is to confirm a head with this `owner`, if they do.
-    fn listing_deadline(&self, owner: Option<Incarnation>) -> Option<Instant> {
+    /// Whether objects may have been put back just before this process began.
+    pub fn suspects_full_stop(&self) -> bool {
+        self.may_have_been_put_back(None)
+    }
+
+    fn may_have_been_put_back(&self, owner: Option<Incarnation>) -> bool {
         let Context { host, cluster, started, .. } = &*self.context;
-        let now = host.now();
-        (now < *started + TIME_AFTER_START && cluster.may_have_been_stopped(owner))
-            .then(|| now + MAX_WAIT)
+        host.now() < *started + TIME_AFTER_START && cluster.may_have_been_stopped(owner)
+    }
+
+    /// Until when requests wait for a listing that is to confirm a head with this `owner`, if they do.
+    fn listing_deadline(&self, name: &Name, owner: Option<Incarnation>) -> Option<Instant> {
+        (self.may_have_been_put_back(owner) && !self.inventory.is_cleared(name))
+            .then(|| self.context.host.now() + MAX_WAIT)
     }
 
     /// Call it just before `head` is claimed. Nobody waits if it `was_ours` when it was released.
     pub fn start(self: &Arc<Self>, name: &Name, head: &Head, was_ours: bool) -> Listing {
-        let wait_until = self.listing_deadline(head.owner).filter(|_| !was_ours);
+        let wait_until = self.listing_deadline(name, head.owner).filter(|_| !was_ours);
         let (lister, name, from) = (self.clone(), name.clone(), head.position);
         let list = async move {
             let mut pauses = PAUSES_IN_SECONDS.into_iter().map(Duration::from_secs);
@@ -114,7 +124,7 @@ impl Lister {
         found: Option<Head>,
     ) -> Result<(), Error> {
         let host = &self.context.host;
-        let wait_until = self.listing_deadline(found.as_ref().and_then(|head| head.owner));
+        let wait_until = self.listing_deadline(name, found.as_ref().and_then(|head| head.owner));
         let (lister, name, (tell, checked)) = (self.clone(), name.clone(), oneshot::channel());
         host.detach(Share::current().scope(async move {
             let check = Box::pin(lister.list_and_judge(&name, found));

@@ -4,9 +4,10 @@
 //! the first for a failed one, while it was still serving. So one name has at most one opening or
 //! owner here at a time, and concurrent requests share an opening.
 
+mod early_claim;
 pub(crate) mod incoming_copy;
 pub(crate) mod intent;
-mod listing_check;
+pub(crate) mod listing_check;
 pub(crate) mod owned;
 pub(crate) mod passed_on;
 pub(crate) mod places;
@@ -42,7 +43,9 @@ use futures::future::Shared;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 
+use crate::inventory::{Finding, Inventory};
 use crate::placement::{Assignment, Entrances, Followed};
+use crate::registry::early_claim::{EarlyClaim, Read};
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::listing_check::Lister;
 use crate::registry::owned::Owned;
@@ -98,8 +101,9 @@ pub(crate) struct Registry {
     pub prepared: Prepared<Arrival>,
     pub successors: Successors,
     pub passed_on: PassedOn,
-    released_heads: ReleasedHeads,
-    lister: Arc<Lister>,
+    pub released_heads: ReleasedHeads,
+    pub inventory: Arc<Inventory>,
+    pub lister: Arc<Lister>,
     unserved: UnservedClaims,
     pub sweep_order: Mutex<SweepOrder>,
     pub places: Places,
@@ -111,12 +115,13 @@ pub(crate) struct Registry {
 
 impl Registry {
     pub fn new(context: Context, upstream: fn(Weak<Self>) -> Arc<dyn Upstream>) -> Arc<Self> {
-        let context = Arc::new(context);
+        let (context, inventory) = (Arc::new(context), Arc::<Inventory>::default());
         Arc::new_cyclic(|registry| Self {
             followers: Followers::new(&context, upstream(registry.clone())),
             released_heads: ReleasedHeads::new(&context),
             entrances: Mutex::new(Entrances::new(context.settings.idle_release)),
-            lister: Lister::new(context.clone()),
+            lister: Lister::new(context.clone(), inventory.clone()),
+            inventory,
             places: Places::within(context.settings.max_open_namespaces),
             context,
             held: RwLock::default(),
@@ -365,7 +370,7 @@ impl Registry {
             () = self.evicted(tenure.incarnation) => tenure.end(Ending::Untidy),
         }
         self.remove(&owned);
-        self.released_heads.note(owned.name(), &tenure.saved_head().await.head);
+        self.released_heads.note(owned.name(), &tenure.saved_head().await);
     }
 
     async fn evicted(&self, incarnation: Incarnation) {
@@ -382,9 +387,12 @@ impl Registry {
         if let Some(owned) = self.promote_prepared(name, None) {
             return Ok(owned);
         }
-        let read = async {
-            futures::try_join!(self.read_head(name), read_name_note(&context.bucket, name))
-        };
+        let (mut read, first_intent) = (self.read(name), intent.lock().clone());
+        match Box::pin(self.claim_early(name, first_intent, read.clone())).await {
+            EarlyClaim::Made(owner) => return Ok(Arc::new(Owned::new(owner?, None))),
+            EarlyClaim::Withdrawn => read = self.read(name),
+            EarlyClaim::NotMade => {}
+        }
         let (mut found, note) = tokio::select! {
             biased;
             () = self.prepared.accepted(name) => {
@@ -422,6 +430,7 @@ impl Registry {
         let (view, now) = (context.cluster.view(), context.host.now());
         let facts = Facts::gather(head, &view, intent.may_claim, is_unwanted, now);
         let claim = claim::decide(facts).into_claim(name)?;
+        self.inventory.note(name, Finding::Used);
         // Before the swap, which forgets that owner, and before any of its log is read.
         if let Some((owner, Standing::Evicted)) = facts.owner {
             self.fence(name, head, owner, intent.purpose).await?;
@@ -454,7 +463,7 @@ impl Registry {
         }
         let receipts = intent.needs_receipts.then(|| EarlyReceipts::read(context, name, head));
         let (is_sweep, unserved) = (intent.has_traces, &self.unserved);
-        let aids = Aids { preview, listing: listing.as_ref(), is_sweep, unserved };
+        let aids = Aids { preview, listing: listing.as_ref(), is_sweep, unserved, verdict: None };
         let owner = claim::take(replica, held, found, claim, intent.purpose, aids).await?;
         let owner = owner.with_receipts(receipts.flatten());
         if let Some(listing) = listing {
@@ -496,6 +505,11 @@ impl Registry {
     pub fn stand_in(&self, name: &Name) -> Option<Arc<Follower>> {
         let (follower, owner) = self.followed.read().stand_in(name)?;
         self.context.cluster.view().roster.sponsorship(owner).map(|_| follower)
+    }
+
+    fn read<'a>(&'a self, name: &'a Name) -> Read<'a> {
+        let note = read_name_note(&self.context.bucket, name);
+        futures::future::try_join(self.read_head(name), note).boxed().shared()
     }
 
     /// If the head shows a handover to this node, a last owner with a lease may still be answering. So this

@@ -26,7 +26,7 @@ use freshet_namespace::state::State;
 use freshet_namespace::{Context, Failure, FirstFloor, Owner, Replica, no_longer_owner};
 use freshet_search::Purpose;
 use freshet_storage::errors::{not_found, report_damage, unavailable, unreachable};
-use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::lineage::current_head::note_used;
 use freshet_storage::lineage::marks::marked_end;
 use freshet_storage::lineage::newer_objects::check_epoch_is_new;
@@ -34,7 +34,7 @@ use freshet_storage::log::{Replay, Room, short_of_memory};
 use freshet_storage::paths;
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::put_marker;
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use tokio::sync::oneshot;
 
 use super::listing::Listing;
@@ -139,6 +139,18 @@ pub(crate) struct Aids<'a> {
     pub listing: Option<&'a Listing>,
     pub is_sweep: bool,
     pub unserved: &'a UnservedClaims,
+    /// Set if the head was only guessed. Its swap is then all that may be written until the guess is upheld.
+    pub verdict: Option<Shared<BoxFuture<'a, Verdict>>>,
+}
+
+/// What the reads beside an early claim say of its guess.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Verdict {
+    /// The name has its note, and the floor agrees, or for a new name there is none.
+    Upheld {
+        ahead_of_floor: Option<Aspect>,
+    },
+    Refused,
 }
 
 /// Claims the head that was `found`, loads `replica`, and promotes it once it may be served. If this
@@ -175,6 +187,7 @@ pub(crate) async fn take(
     let turns =
         context.load_turns.take(head.epoch.0.saturating_sub(found.position.epoch.0).max(1)).await;
     let floor = FirstFloor::read(context, name, head.epoch);
+    let verdict = aids.verdict.clone();
     let mut memory = found.has_open_log().then(|| context.memory.begin_load());
     let loaded = match time_aside {
         Some(time) => Box::pin(set_aside(context, name, (&found, expected), &head, time)).await,
@@ -203,6 +216,9 @@ pub(crate) async fn take(
         Box::pin(check_not_overtaken(context, name, &head)).await?;
     }
     let (tag, state) = loaded?;
+    if let Some(Verdict::Upheld { ahead_of_floor }) = OptionFuture::from(verdict).await {
+        head.ahead_of_floor = ahead_of_floor;
+    }
     let floor = match found.owner {
         Some(_) => Box::pin(floor.check(context, &state, &head)).await?,
         None => floor,
@@ -323,10 +339,16 @@ async fn swap_and_load(
     (found, expected): (&Head, Option<Tag>),
     (head, held): (&Head, Option<State>),
     purpose: Purpose,
-    Aids { preview, listing, is_sweep, .. }: Aids<'_>,
+    Aids { preview, listing, is_sweep, verdict, .. }: Aids<'_>,
 ) -> Result<(Tag, State), Error> {
     let Context { host, bucket, .. } = &**context;
-    let claim = swap(context, name, expected, head);
+    let is_guess = verdict.is_some();
+    let claim = async {
+        match futures::join!(swap(context, name, expected, head), OptionFuture::from(verdict)) {
+            (_, Some(Verdict::Refused)) => Err(no_longer_owner()),
+            (swapped, _) => swapped,
+        }
+    };
     let claim = Box::pin(check_epoch_is_new(host, bucket, (name, head), claim));
     let room = &Arc::new(Room::new(host, &context.memory));
     let is_claimed = AtomicBool::new(false);
@@ -366,7 +388,8 @@ async fn swap_and_load(
         }
         Ok(indexed)
     };
-    let marker = leave_traces(context, name, found, head);
+    let marker =
+        async { if is_guess { Ok(()) } else { leave_traces(context, name, found, head).await } };
     let ((tag, log), indexed, ()) = futures::try_join!(log, segments, marker)?;
     let state = match held {
         Some(held) => match held.resume(context, name, head, (log, room)).await {

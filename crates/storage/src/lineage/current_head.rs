@@ -5,7 +5,7 @@
 //! head is held against its [floor](crate::lineage::floor). Where there is neither, only a listing can tell.
 //! That is slow, so the first claim also leaves a tiny object, which says that one is worth making.
 
-use freshet_bucket::Bucket;
+use freshet_bucket::{Bucket, Precondition};
 use freshet_format::DecodeError;
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
@@ -89,6 +89,12 @@ fn find_lead(head: &Head, floor: Option<Floor>) -> Option<Aspect> {
 /// Notes that the name is in use. Call it before its first floor can be written.
 pub async fn note_used(bucket: &Bucket, name: &Name) -> Result<(), Error> {
     bucket.put(&paths::used_name(name), envelope::encode(&UsedName {})).await.map_err(unreachable)
+}
+
+/// The same in one request, which succeeds only if there was no note. False if there was, or if that is unknown.
+pub async fn note_first_use(bucket: &Bucket, name: &Name) -> bool {
+    let (key, note) = (paths::used_name(name), envelope::encode(&UsedName {}));
+    bucket.put_once(&key, note, Precondition::Absent).await.is_ok()
 }
 
 /// The size of every such note.

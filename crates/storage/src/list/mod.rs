@@ -19,6 +19,7 @@ mod pages;
 mod scan;
 #[cfg(test)]
 mod tests;
+mod walk;
 
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ pub use self::mending::mend_live_keys;
 pub use self::pages::{PAGE_KEYS, list_all, list_between, list_where, pages};
 pub use self::scan::Wanted;
 use self::scan::{Candidate, SHORT_PAGE_TIME, Scan};
+pub use self::walk::Walk;
 use crate::errors::{unavailable, unreachable};
 use crate::head::{Aspect, Head, SavedHead};
 use crate::lineage::creation;

@@ -158,6 +158,14 @@ impl DigestInfo {
         Ok(blocks.into_iter().flat_map(|(_, block)| Vec::from_iter(traces_in(&block))).collect())
     }
 
+    /// All of its blocks, or none if they cannot be read or take more than `max_bytes`.
+    pub async fn read_if_small(&self, bucket: &Bucket, max_bytes: u64) -> Vec<(BlockKey, Block)> {
+        if self.blocks() * self.block_bytes() > max_bytes {
+            return Vec::new();
+        }
+        self.read_blocks(bucket, self.first_block(), self.blocks()).await.unwrap_or_default()
+    }
+
     /// One of its blocks.
     pub async fn read_block(&self, bucket: &Bucket, block: BlockKey) -> Result<Block, Error> {
         Ok(self.read_blocks(bucket, block, 1).await?.swap_remove(0).1)

@@ -27,6 +27,7 @@ mod digests;
 mod erasure;
 mod failing_versions;
 mod fencing;
+mod first_requests;
 mod followers;
 mod health;
 mod keys;

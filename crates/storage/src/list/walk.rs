@@ -1,0 +1,184 @@
+//! Going through a large folder whose keys begin with a namespace's name, many pages at a time and in no order.
+//!
+//! A bucket lists one page after another, but can start anywhere. So while there is room for more requests, what
+//! follows a full page is [cut](super::cuts) into spans. They always cover it all, so a poor cut costs only a request.
+
+use freshet_bucket::Listed;
+use freshet_model::{Error, Name};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::cuts::cuts_after;
+use super::pages::PAGE_KEYS;
+use crate::errors::unavailable;
+
+/// One way through a folder. It makes at most twice the requests of a plain listing, and `width` more.
+#[derive(Clone, Copy)]
+pub struct Walk {
+    /// It ends with a slash.
+    pub folder: &'static str,
+    /// How many pages are listed or visited at once.
+    pub width: usize,
+    /// Each namespace's keys come in one page. Of one that fills a page by itself, the rest are left out.
+    pub keeps_namespaces_whole: bool,
+}
+
+/// The keys after one, up to and including another.
+#[derive(Default)]
+struct Span {
+    after: Option<String>,
+    until: Option<String>,
+    /// The first name of the page before.
+    earlier: Option<Name>,
+}
+
+impl Walk {
+    /// Has `visit` see every key once. `list` gives the page of the folder that follows a key.
+    pub async fn run<Listing, Visit>(
+        self,
+        list: impl Fn(Option<String>) -> Listing,
+        visit: impl Fn(Vec<Listed>) -> Visit,
+    ) -> Result<(), Error>
+    where
+        Listing: Future<Output = Result<Vec<Listed>, Error>>,
+        Visit: Future<Output = Result<(), Error>>,
+    {
+        let (list, visit) = (&list, &visit);
+        let step = |span: Span| async move {
+            let mut page = list(span.after.clone()).await?;
+            let rest = self.advance(span, &mut page)?;
+            visit(page).await.map(|()| rest)
+        };
+        let mut steps = FuturesUnordered::from_iter([step(Span::default())]);
+        let mut cuts_allowed = self.width;
+        while let Some(stepped) = steps.next().await {
+            let Some((mut span, cuts)) = stepped? else { continue };
+            cuts_allowed += 1;
+            let count = cuts.len().min(cuts_allowed).min(self.width - steps.len() - 1);
+            cuts_allowed -= count;
+            for index in 0..count {
+                let cut = cuts[(2 * index + 1) * cuts.len() / (2 * count)].clone();
+                let (until, earlier) = (span.until.replace(cut.clone()), span.earlier.clone());
+                let rest = Span { after: Some(cut), until, earlier };
+                steps.push(step(std::mem::replace(&mut span, rest)));
+            }
+            steps.push(step(span));
+        }
+        Ok(())
+    }
+
+    /// Whose key this is.
+    pub fn name_of(self, key: &str) -> Option<Name> {
+        Name::new(self.stem(key)?).ok()
+    }
+
+    fn stem(self, key: &str) -> Option<&str> {
+        key.strip_prefix(self.folder)?.split('/').next()
+    }
+
+    /// Leaves in `page` what is to be visited. Gives what is left of `span`, and where that could be cut.
+    fn advance(
+        self,
+        span: Span,
+        page: &mut Vec<Listed>,
+    ) -> Result<Option<(Span, Vec<String>)>, Error> {
+        page.retain(|it| span.until.as_ref().is_none_or(|until| it.key <= *until));
+        let Some(mut last) = page.get(PAGE_KEYS - 1).map(|it| it.key.clone()) else {
+            return Ok(None);
+        };
+        if self.keeps_namespaces_whole {
+            let is_other = |it: &Listed| self.stem(&it.key) != self.stem(&last);
+            last = match page.iter().rposition(is_other) {
+                Some(end) => {
+                    page.truncate(end + 1);
+                    page[end].key.clone()
+                }
+                // No key that we make has this letter.
+                None => format!("{}{}/~", self.folder, self.stem(&last).unwrap_or_default()),
+            };
+        }
+        let after = Some(last);
+        if after <= span.after {
+            return Err(unavailable("the bucket's listing does not advance"));
+        }
+        let mut names = Vec::from_iter(page.iter().filter_map(|it| self.name_of(&it.key)));
+        names.sort();
+        names.dedup();
+        let earlier = span.earlier.filter(|it| Some(it) < names.first());
+        // A cut has no slash, so all of any namespace's keys lie on one side of it.
+        let cuts = cuts_after(earlier.as_ref(), &names, 0).into_iter();
+        let is_inside = |cut: &String| {
+            Some(cut) > after.as_ref() && span.until.as_ref().is_none_or(|until| cut < until)
+        };
+        let cuts = cuts.map(|cut| format!("{}{cut}", self.folder)).filter(is_inside).collect();
+        Ok(Some((Span { after, until: span.until, earlier: names.first().cloned() }, cuts)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::{Cell, RefCell};
+    use std::collections::BTreeSet;
+    use std::ops::Bound;
+    use std::time::Duration;
+
+    use freshet_scripted::Scripted;
+
+    use super::*;
+
+    /// The pages that were visited, the requests, and the rounds of requests.
+    async fn walk(keys: &BTreeSet<String>, is_whole: bool) -> (Vec<Vec<String>>, usize, u64) {
+        let host = &Scripted::new().0.host;
+        let (pages, requests, began) = (RefCell::new(Vec::new()), Cell::new(0), host.now());
+        let list = async |after: Option<String>| {
+            requests.set(requests.get() + 1);
+            host.sleep(Duration::from_secs(1)).await;
+            let rest =
+                keys.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+            Ok(rest.take(PAGE_KEYS).map(|key| Listed { key: key.clone(), bytes: 0 }).collect())
+        };
+        let visit = async |page: Vec<Listed>| {
+            pages.borrow_mut().push(page.into_iter().map(|it| it.key).collect());
+            Ok(())
+        };
+        let walk = Walk { folder: "f/", width: 16, keeps_namespaces_whole: is_whole };
+        walk.run(|it| list(it), |it| visit(it)).await.unwrap();
+        (pages.take(), requests.get(), (host.now() - began).as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn every_key_is_seen_once_in_a_fraction_of_the_rounds_however_names_are_chosen() {
+        let namings: [fn(u64) -> String; 3] = [
+            |it| format!("case-{it}"),
+            |it| format!("{:016x}", it.wrapping_mul(0x9e37_79b9_7f4a_7c15)),
+            |it| format!("firm{}.matter_{:05}", it % 7, it / 7),
+        ];
+        for name in namings {
+            let keys = BTreeSet::from_iter((0..200_000).map(|it| format!("f/{}/key", name(it))));
+            let (pages, requests, rounds) = walk(&keys, false).await;
+            println!("{}: {requests} requests in {rounds} rounds", name(1));
+            let mut seen = pages.concat();
+            seen.sort();
+            assert!(seen.iter().eq(&keys));
+            assert!(requests <= 2 * 201 + 16 && rounds < 50, "{requests} in {rounds}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_namespace_comes_in_one_page_and_a_large_one_takes_no_more() {
+        let keys = |name: u64| {
+            let count = if name == 77 { 50_000 } else { 7 };
+            (0..count).map(move |it| format!("f/n-{name}/{it}"))
+        };
+        let (pages, requests, _) = walk(&(0..2_000).flat_map(keys).collect(), true).await;
+        for name in 0..2_000 {
+            let count = |page: &Vec<String>| {
+                let prefix = format!("f/n-{name}/");
+                page.iter().filter(|key| key.starts_with(&prefix)).count()
+            };
+            let counts = Vec::from_iter(pages.iter().map(count).filter(|it| *it > 0));
+            assert_eq!(counts, [if name == 77 { PAGE_KEYS } else { 7 }]);
+        }
+        assert!(requests < 50, "{requests}");
+    }
+}
