@@ -138,18 +138,18 @@ fn a_remembered_head_is_not_believed_on_a_copy_of_the_bucket_that_still_has_it()
 }
 
 #[test]
-fn a_keyed_write_takes_three_round_trips_to_a_new_or_idle_namespace_and_a_deletion_five() {
+fn a_keyed_write_takes_two_round_trips_to_a_new_or_idle_namespace_and_a_deletion_four() {
     tell(soon_idle, async |client| {
         // The first change after the roster has changed may have to raise its floor.
         client.perform("other", upsert(client, [1], 0)).await;
         sleep(ms(5_000)).await;
-        assert_eq!(round_trips(client, upsert(client, [1], 0)).await, 3);
+        assert_eq!(round_trips(client, upsert(client, [1], 0)).await, 2);
         assert_eq!(round_trips(client, READ).await, 0);
         assert_eq!(round_trips(client, upsert(client, [2], 0)).await, 1);
         await_release(client).await;
-        assert_eq!(round_trips(client, upsert(client, [3], 0)).await, 3);
+        assert_eq!(round_trips(client, upsert(client, [3], 0)).await, 2);
         await_release(client).await;
-        assert_eq!(round_trips(client, Operation::Delete).await, 5);
+        assert_eq!(round_trips(client, Operation::Delete).await, 4);
     });
 }
 
