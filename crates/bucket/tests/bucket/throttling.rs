@@ -101,20 +101,15 @@ async fn many_processes_ask_for_little_more_than_is_served_and_none_starves() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug throttle_misses_its_bounds")]
 async fn processes_near_their_least_rate_ask_for_at_most_a_fifth_more_than_is_served() {
     let (excess, _) = share(6, 180).await;
-    assert!(excess < 1.2, "known bug throttle_misses_its_bounds: {excess}");
+    assert!(excess < 1.2, "{excess}");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug throttle_misses_its_bounds")]
 async fn processes_near_their_least_rate_get_like_shares() {
     let (_, reads) = share(6, 180).await;
-    assert!(
-        are_within_a_factor_of_three(&reads),
-        "known bug throttle_misses_its_bounds: {reads:?}"
-    );
+    assert!(are_within_a_factor_of_three(&reads), "{reads:?}");
 }
 
 #[tokio::test(start_paused = true)]
