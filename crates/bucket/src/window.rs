@@ -20,6 +20,8 @@ const MAX_GROWTH: f64 = 3.0;
 const TARGET_TIMES_QUICKEST: u32 = 3;
 const MIN_TARGET: Duration = Duration::from_millis(400);
 const MAX_TARGET: Duration = Duration::from_secs(2);
+/// A store that is slower than that by itself would otherwise be read one part at a time, for as long as it stayed so.
+const LEAST_TIMES_QUICKEST: f64 = 1.5;
 
 pub(crate) struct Window {
     bytes: u64,
@@ -45,9 +47,11 @@ impl Window {
     /// window to the size at which they would have taken the target time.
     pub(crate) fn note_read(&mut self, bytes: u64, took: Duration, travelling_bytes: u64) {
         // With the least on its way, the delay is the bucket's own, however long it has become.
-        let is_unloaded = self.bytes == MIN_BYTES && travelling_bytes <= 2 * MIN_BYTES;
+        let is_unloaded =
+            self.bytes == MIN_BYTES && travelling_bytes <= MIN_BYTES + bytes.max(MIN_BYTES);
         self.quickest = if is_unloaded { took } else { self.quickest.min(took) };
         let target = (self.quickest * TARGET_TIMES_QUICKEST).clamp(MIN_TARGET, MAX_TARGET);
+        let target = target.max(self.quickest.mul_f64(LEAST_TIMES_QUICKEST));
         let scale = target.div_duration_f64(took).min(MAX_GROWTH);
         // A window that is half empty has not been tried, and only recovers its first size.
         let is_tried = 2 * travelling_bytes > self.bytes;
@@ -86,6 +90,11 @@ mod tests {
             let (delay, rate) = settle(150, link);
             assert!(delay < Duration::from_millis(500) && rate > 0.9 * link, "{delay:?} {rate}");
         }
+    }
+
+    #[test]
+    fn a_bucket_that_takes_seconds_to_answer_is_still_read_many_parts_at_a_time() {
+        assert!(settle(3_000, 1e10).1 > 50e6);
     }
 
     #[test]

@@ -127,6 +127,31 @@ fn four_full_backlogs_are_read_over_one_gigabit_in_little_more_than_the_ideal_ti
 }
 
 #[test]
+fn four_full_backlogs_are_read_within_two_minutes_from_a_store_that_takes_three_seconds() {
+    const ENTRIES: u64 = 64;
+    let told = world::run(0, async |world| {
+        let host = freshet_host::Host::virtual_time(0);
+        let bucket = world.bucket(0, &host);
+        let names = ["a", "b", "c", "d"].map(|name| Name::new(name).unwrap());
+        let (start, body) = (Epoch(1).start(), Bytes::from(vec![7; 4 << 20]));
+        for (name, slot) in names.iter().flat_map(|it| (0..ENTRIES).map(move |slot| (it, slot))) {
+            world.storage.overwrite(&Part::Log(start.advance(slot)).key(name), Some(body.clone()));
+        }
+        world.storage.set_weather(Weather::fair(2_700..=3_300));
+        let (head, began) = (Head { epoch: Epoch(2), ..Head::unwritten() }, world.now());
+        let replay = async |name| {
+            let replay = Replay::read(&host, &bucket, name, start, &head).await.unwrap();
+            replay.seal_all(&host, &bucket, name).await.unwrap().len() as u64
+        };
+        assert_eq!(join_all(names.iter().map(replay)).await, [ENTRIES; 4]);
+        let took = world.now() - began;
+        println!("it took {took:?}");
+        assert!(took < ms(120_000));
+    });
+    told.unwrap();
+}
+
+#[test]
 fn a_replay_keeps_what_it_has_read_through_an_outage() {
     const ENTRIES: u64 = 60;
     let told = world::run(0, async |world| {
