@@ -232,8 +232,12 @@ impl Bucket {
 
     /// Refuses work of this `priority` before it begins, if the throttle holds up so much that it could not end soon.
     pub fn admit(&self, priority: Priority) -> Result<(), Unreachable> {
-        let wait = self.link.throttle.wait(priority, self.host.now());
-        if wait > MAX_WAIT_TO_BEGIN { Err(Unreachable::shed()) } else { Ok(()) }
+        if self.would_admit(priority) { Ok(()) } else { Err(Unreachable::shed()) }
+    }
+
+    /// The same question, for work that will ask again.
+    pub fn would_admit(&self, priority: Priority) -> bool {
+        self.link.throttle.wait(priority, self.host.now()) <= MAX_WAIT_TO_BEGIN
     }
 
     /// The calls' outcomes are noted like those of any others.

@@ -97,6 +97,7 @@ impl Namespaces {
         }));
         host.detach(vital::task("sweeps", sweeper.clone().run()));
         host.detach(vital::task("stocktaking", stocktaking::run(registry.clone())));
+        host.detach(vital::task("wanted openings", registry.clone().open_wanted()));
         host.detach(vital::task("digests", ended_digests::run(registry.context.clone())));
         host.detach(vital::task("census", census::run(registry.context.clone(), sweeper.clone())));
         host.detach(vital::task("live keys", live_keys::run(registry.context.clone())));

@@ -18,13 +18,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_bucket::Listed;
 use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::{Error, Name};
 use freshet_namespace::{Context, Failure, no_longer_owner};
 use freshet_storage::errors::unreachable;
 use freshet_storage::head::Aspect;
-use freshet_storage::list::pages;
+use freshet_storage::list::{PAGE_KEYS, Walk, pages};
 use freshet_storage::paths::{self, Marker};
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::watch_period;
@@ -54,7 +55,11 @@ const MIN_SWEEP_TIME: Duration = Duration::from_secs(10);
 const MIN_SWEEP_PAUSES: u32 = 4;
 
 /// Of more, a sweep keeps the most urgent half, and is followed by another.
-const MAX_NAMESPACES: usize = 50_000;
+const MAX_NAMESPACES: usize = 200_000;
+
+/// A sweep of many namespaces takes about so many rounds of visits, as far as the node has places.
+const ROUNDS: usize = 16;
+const MARKERS: Walk = Walk { folder: paths::MARKERS, width: 16, keeps_namespaces_whole: false };
 
 /// Work that is due has a deadline, so a sweep tries to do it in so many rounds of visits, up to a limit on those.
 /// A visit takes seconds, and the rounds must fit in the shortest sweep.
@@ -70,6 +75,16 @@ pub(crate) struct Sweeper {
     /// What the census has found to be [hidden](freshet_bucket::may_be_hidden). All of it falls to this node.
     hidden: Mutex<BTreeSet<Name>>,
     found_hidden: Notify,
+}
+
+/// What a listing has shown so far.
+#[derive(Default)]
+struct Found {
+    /// Those that fall to this node, and cannot wait.
+    markers: BTreeMap<Name, Vec<Marker>>,
+    /// Those that this node has left or visited.
+    known: Vec<(Name, Marker)>,
+    is_cut_short: bool,
 }
 
 impl Sweeper {
@@ -101,18 +116,20 @@ impl Sweeper {
 
     /// Whether every marker that falls to this node was dealt with.
     async fn sweep(&self) -> Result<bool, Error> {
-        let Context { host, settings, .. } = &*self.registry.context;
+        let Context { host, bucket, settings, .. } = &*self.registry.context;
         let (namespaces, is_all) = self.list_namespaces().await?;
         let shortest = MIN_SWEEP_TIME.max(settings.grace * MIN_SWEEP_PAUSES);
         let (count, end) =
             (namespaces.len(), host.now() + shortest.max(settings.collect_within() / 4));
-        let (hurried, turns) =
-            (self.count_hurried(&namespaces), &Semaphore::new(CONCURRENT_SWEEPS));
+        let at_once = (count / ROUNDS).clamp(CONCURRENT_SWEEPS, self.registry.places.most_sweeps());
+        let (hurried, turns) = (self.count_hurried(&namespaces), &Semaphore::new(at_once));
         let visit = |(place, (name, markers))| async move {
-            let _turn = if place < hurried { None } else { Some(turns.acquire().await) };
+            let price = if bucket.is_congested() { at_once / CONCURRENT_SWEEPS } else { 1 } as u32;
+            let _turn = if place < hurried { None } else { Some(turns.acquire_many(price).await) };
             host.now() < end && self.visit_anywhere(name, markers).await
         };
-        let width = (hurried / ROUNDS_FOR_DUE_WORK).clamp(CONCURRENT_SWEEPS, MAX_CONCURRENT_VISITS);
+        let for_due_work = (hurried / ROUNDS_FOR_DUE_WORK).min(MAX_CONCURRENT_VISITS);
+        let width = at_once.max(for_due_work);
         let visits = stream::iter(namespaces).enumerate().map(visit).buffer_unordered(width);
         Ok(visits.filter(|is_done| ready(*is_done)).count().await == count && is_all)
     }
@@ -120,32 +137,43 @@ impl Sweeper {
     /// The namespaces that fall to this node, most urgent first, with their markers that cannot wait.
     /// Also whether those are all.
     async fn list_namespaces(&self) -> Result<(Vec<(Name, Vec<Marker>)>, bool), Error> {
-        let (registry, context) = (&self.registry, &self.registry.context);
-        let mut folders = vec![paths::MARKERS.to_owned()];
-        folders.extend(self.hidden.lock().iter().map(paths::markers_of));
-        let listings =
-            Vec::from_iter(folders.iter().map(|it| pages(&context.bucket, it, None, None)));
-        let mut pages = stream::iter(listings).flatten();
-        let (mut markers, mut known, mut is_all) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), true);
-        while let Some(page) = pages.try_next().await? {
-            for (name, marker) in page.iter().filter_map(|it| Marker::parse(&it.key)) {
-                let was_visited = self.first_visits.lock().contains_key(&marker.id);
-                if was_visited || registry.sweep_order.lock().knows(&name, marker.id) {
-                    known.push((name.clone(), marker));
-                }
-                if !self.can_wait(marker) && (registry.holds(&name) || self.falls_to_us(&name)) {
-                    markers.entry(name).or_default().push(marker);
-                }
-            }
-            if markers.len() > MAX_NAMESPACES {
-                markers = self.by_urgency(markers).into_iter().take(MAX_NAMESPACES / 2).collect();
-                is_all = false;
-            }
+        let (registry, bucket) = (&self.registry, &self.registry.context.bucket);
+        let found = Mutex::new(Found::default());
+        let list = |after: Option<String>| async move {
+            bucket.list(paths::MARKERS, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)
+        };
+        let add = |page: Vec<Listed>| {
+            self.add(&mut found.lock(), &page);
+            ready(Ok(()))
+        };
+        MARKERS.run(list, add).await?;
+        let hidden = Vec::from_iter(self.hidden.lock().iter().map(paths::markers_of));
+        for folder in hidden {
+            pages(bucket, &folder, None, None).try_for_each(add).await?;
         }
+        let Found { markers, known, is_cut_short } = found.into_inner();
         let present: BTreeSet<ObjectId> = known.iter().map(|(_, marker)| marker.id).collect();
         self.first_visits.lock().retain(|marker, _| present.contains(marker));
         registry.sweep_order.lock().keep_only(&known);
-        Ok((self.by_urgency(markers), is_all))
+        Ok((self.by_urgency(markers), !is_cut_short))
+    }
+
+    fn add(&self, found: &mut Found, page: &[Listed]) {
+        let registry = &self.registry;
+        for (name, marker) in page.iter().filter_map(|it| Marker::parse(&it.key)) {
+            let was_visited = self.first_visits.lock().contains_key(&marker.id);
+            if was_visited || registry.sweep_order.lock().knows(&name, marker.id) {
+                found.known.push((name.clone(), marker));
+            }
+            if !self.can_wait(marker) && (registry.holds(&name) || self.falls_to_us(&name)) {
+                found.markers.entry(name).or_default().push(marker);
+            }
+        }
+        if found.markers.len() > MAX_NAMESPACES {
+            let ordered = self.by_urgency(std::mem::take(&mut found.markers));
+            found.markers = ordered.into_iter().take(MAX_NAMESPACES / 2).collect();
+            found.is_cut_short = true;
+        }
     }
 
     /// A reminder that is further ahead than any purge's wait may have been set by another clock, or

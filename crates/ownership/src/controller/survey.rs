@@ -34,6 +34,10 @@ const SPARED_ONE_IN: usize = 8;
 /// A namespace that has lost its place this often with no fold keeps it for one, for at most so long.
 const MAX_UNFOLDED_EPOCHS: u32 = 3;
 const FOLD_STAY: Duration = Duration::from_secs(60);
+/// On a node that is nearly full, the last of so many parts of the clients' places go to those that will be released next.
+const RETIRING_ONE_IN: usize = 4;
+/// They are compacted meanwhile, once they have been unused for this long. A tail that is left costs a sweep ten times as much.
+const RETIRE_AFTER: Duration = Duration::from_secs(2);
 
 /// One namespace, as a tick found it.
 pub(super) struct Surveyed {
@@ -93,7 +97,9 @@ pub(super) fn survey(registry: &Registry, view: &View, now: Instant) -> (Vec<Sur
             return None;
         }
         // An idle namespace is first compacted, so that it opens quickly and needs no sweep for now.
-        let is_retiring = is_idle || stays;
+        let is_next_to_leave = rank >= places - places / RETIRING_ONE_IN
+            && record.is_unused_for(RETIRE_AFTER, now) == Some(true);
+        let is_retiring = is_idle || stays || is_next_to_leave;
         if is_retiring != owned.owner.is_retiring() && !record.would_lose_work() {
             owned.owner.set_retiring(is_retiring);
         }

@@ -31,8 +31,8 @@ use crate::registry::intent::Intent;
 
 const HEADS: Walk = Walk { folder: paths::HEADS, width: 4, keeps_namespaces_whole: false };
 const FOLDERS: Walk = Walk { folder: paths::NAMESPACES, width: 16, keeps_namespaces_whole: true };
-/// About 400 heads a second.
-const CONCURRENT_READS: usize = 64;
+/// About 200 heads a second.
+const CONCURRENT_READS: usize = 32;
 /// A larger head is not worth remembering.
 const MAX_HEAD_BYTES: u64 = 256 << 10;
 
@@ -125,7 +125,7 @@ impl<'a> Stocktaking<'a> {
     async fn list(&self, walk: Walk, after: Option<String>) -> Result<Vec<Listed>, Error> {
         let mut attempts = 1;
         loop {
-            await_calm(&self.registry.context).await;
+            await_calm(self.registry).await;
             match self.bucket.list(walk.folder, after.as_deref(), PAGE_KEYS).await {
                 Err(_) if attempts < ATTEMPTS_AT_A_PAGE => attempts += 1,
                 listed => return listed.map_err(unreachable),
@@ -136,7 +136,7 @@ impl<'a> Stocktaking<'a> {
 
     async fn turn_to_read(&self) -> Option<SemaphorePermit<'_>> {
         let turn = self.reads.acquire().await.ok();
-        await_calm(&self.registry.context).await;
+        await_calm(self.registry).await;
         turn
     }
 
@@ -209,8 +209,9 @@ impl<'a> Stocktaking<'a> {
     }
 }
 
-async fn await_calm(Context { host, bucket, cluster, .. }: &Context) {
-    while bucket.is_congested() || cluster.is_in_outage() {
+async fn await_calm(registry: &Registry) {
+    let Context { host, bucket, cluster, .. } = &*registry.context;
+    while bucket.is_congested() || cluster.is_in_outage() || !registry.wanted.is_empty() {
         host.sleep(CONGESTION_PAUSE).await;
     }
 }
@@ -220,7 +221,7 @@ async fn take_over(registry: Arc<Registry>, unreleased: Vec<(Name, Incarnation)>
     let (registry, context) = (&registry, &*registry.context);
     context.host.sleep_until(context.started + TAKE_OVER_AFTER).await;
     let open = |(name, owner): (Name, Incarnation)| async move {
-        await_calm(context).await;
+        await_calm(registry).await;
         registry.wait_for_room_to_sweep(&name).await;
         let view = context.cluster.view();
         let is_ours = view.preferred(&name).is_some_and(|it| Some(it.incarnation) == view.me);

@@ -24,6 +24,8 @@ pub(crate) struct Intent {
     pub is_change: bool,
     /// That of the query which started the opening. One that joins it may have come after the head was read.
     pub guess: Option<Guess>,
+    /// How many other requests have joined.
+    pub joined: u32,
 }
 
 /// A query's belief that the head is still the one which this node released.
@@ -85,6 +87,7 @@ impl Intent {
     /// Adds what another request permits. Of two writes only the first is kept, so the second has
     /// to ask again if it turns out that only it would create the namespace.
     pub fn join(&mut self, other: &Self) {
+        self.joined = self.joined.saturating_add(1);
         self.may_claim |= other.may_claim;
         self.has_traces |= other.has_traces;
         self.needs_receipts |= other.needs_receipts;

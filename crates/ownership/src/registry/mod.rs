@@ -15,6 +15,7 @@ pub(crate) mod released_heads;
 pub(crate) mod successors;
 pub(crate) mod sweep_order;
 mod unclaimed;
+mod wanted;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -54,6 +55,7 @@ use crate::registry::places::{Places, Queue};
 use crate::registry::released_heads::ReleasedHeads;
 use crate::registry::successors::Successors;
 use crate::registry::sweep_order::SweepOrder;
+use crate::registry::wanted::Wanted;
 use crate::transfer::claim::{self, Aids, Facts};
 use crate::transfer::prepared::Prepared;
 use crate::transfer::unserved::UnservedClaims;
@@ -105,6 +107,7 @@ pub(crate) struct Registry {
     pub inventory: Arc<Inventory>,
     pub lister: Arc<Lister>,
     unserved: UnservedClaims,
+    pub wanted: Wanted,
     pub sweep_order: Mutex<SweepOrder>,
     pub places: Places,
     /// Brings the controller's next releases forward.
@@ -132,6 +135,7 @@ impl Registry {
             successors: Successors::default(),
             passed_on: PassedOn::default(),
             unserved: UnservedClaims::default(),
+            wanted: Wanted::default(),
             sweep_order: Mutex::default(),
             nearly_full: Notify::new(),
             sweep_queue: Queue::default(),
@@ -315,7 +319,8 @@ impl Registry {
             return Err(unavailable("this node is short of memory").into());
         }
         // The openings that have begun must end first.
-        self.context.bucket.admit(Priority::Replay).map_err(unreachable)?;
+        let admitted = self.context.bucket.admit(Priority::Replay);
+        admitted.inspect_err(|_| self.open_later(name, intent)).map_err(unreachable)?;
         let (sender, receiver) = oneshot::channel();
         let (show, preview) = oneshot::channel();
         let (intent, preview) =
@@ -414,7 +419,7 @@ impl Registry {
         let head = found.as_ref().map_or(&unwritten, |saved| &saved.head);
         // Read only now, so that it includes the requests that joined while the head was read.
         let guess = intent.lock().guess.take();
-        let intent = intent.lock().clone();
+        let (joint_intent, intent) = (&intent, intent.lock().clone());
         let was_ours = self.released_heads.has(name, head);
         let guess = self.check_guess(name, guess.filter(|_| note == NameNote::Sound), head);
         if guess.as_ref().is_some_and(|it| it.spares_claim) {
@@ -433,7 +438,7 @@ impl Registry {
         self.inventory.note(name, Finding::Used);
         // Before the swap, which forgets that owner, and before any of its log is read.
         if let Some((owner, Standing::Evicted)) = facts.owner {
-            self.fence(name, head, owner, intent.purpose).await?;
+            self.fence(name, head, owner, joint_intent).await?;
         }
         let lacks_floor = head.name.is_some() && head.stored.is_none();
         if lacks_floor {
@@ -479,12 +484,13 @@ impl Registry {
         name: &Name,
         head: &Head,
         owner: Incarnation,
-        purpose: Purpose,
+        intent: &Mutex<Intent>,
     ) -> Result<(), Failure> {
-        let context = &self.context;
+        let (context, purpose) = (&self.context, intent.lock().purpose);
         let fenced = Box::pin(context.cluster.fence(owner)).await;
         // The openings that waited together begin anew, so that a bucket which throttles can admit them in turn.
         if fenced.is_err() && Box::pin(context.cluster.await_evidence(owner)).await {
+            self.open_later(name, &intent.lock());
             return Err(unavailable("the namespace's last owner has only just been fenced").into());
         }
         if fenced.is_err() && purpose != Purpose::Write {

@@ -8,8 +8,12 @@ use std::time::Duration;
 use freshet_host::Host;
 use tokio::sync::{Mutex, MutexGuard};
 
-/// Namespaces swept at once: few, so that clients' cold opens come first.
+/// Namespaces swept at once, unless many wait: few, so that clients' cold opens come first.
 pub(crate) const CONCURRENT_SWEEPS: usize = 8;
+/// Each visit lists once, so these leave a third of the process's listings to others. They clear about 100 namespaces a second.
+const MAX_CONCURRENT_SWEEPS: usize = 256;
+/// A namespace keeps its place for a while after its visit.
+const PLACES_PER_SWEEP: usize = 4;
 
 /// One place in this many is kept free.
 const FREE_PLACE_ONE_IN: usize = 8;
@@ -39,6 +43,12 @@ impl Places {
         let with_sweeps = for_clients + (free / 2).max(CONCURRENT_SWEEPS);
         let for_folds = ((with_sweeps - for_clients) / 2).min(limit.div_ceil(4));
         Self { for_clients, for_folds, with_sweeps, all: limit.max(with_sweeps + 1) }
+    }
+
+    /// How many visits at once the places that are kept for sweeps allow.
+    pub fn most_sweeps(self) -> usize {
+        let most = (self.with_sweeps - self.for_clients) / PLACES_PER_SWEEP;
+        most.clamp(CONCURRENT_SWEEPS, MAX_CONCURRENT_SWEEPS)
     }
 }
 

@@ -12,7 +12,10 @@ use super::cuts::cuts_after;
 use super::pages::PAGE_KEYS;
 use crate::errors::unavailable;
 
-/// One way through a folder. It makes at most twice the requests of a plain listing, and `width` more.
+/// Each full page earns one more, so a small folder is not cut into many empty spans.
+const FIRST_CUTS: usize = 2;
+
+/// One way through a folder. It makes at most about twice the requests of a plain listing.
 #[derive(Clone, Copy)]
 pub struct Walk {
     /// It ends with a slash.
@@ -50,7 +53,7 @@ impl Walk {
             visit(page).await.map(|()| rest)
         };
         let mut steps = FuturesUnordered::from_iter([step(Span::default())]);
-        let mut cuts_allowed = self.width;
+        let mut cuts_allowed = FIRST_CUTS;
         while let Some(stepped) = steps.next().await {
             let Some((mut span, cuts)) = stepped? else { continue };
             cuts_allowed += 1;

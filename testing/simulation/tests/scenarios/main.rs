@@ -36,6 +36,7 @@ mod late_owners;
 mod links;
 mod lone_nodes;
 mod long_queries;
+mod many_chores;
 mod many_names;
 mod marooned;
 
