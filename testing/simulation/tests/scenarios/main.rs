@@ -27,6 +27,7 @@ mod digests;
 mod erasure;
 mod failing_versions;
 mod fencing;
+mod first_requests;
 mod followers;
 mod health;
 mod ingestion;
@@ -36,6 +37,7 @@ mod late_owners;
 mod links;
 mod lone_nodes;
 mod long_queries;
+mod many_chores;
 mod many_names;
 mod marooned;
 
