@@ -27,14 +27,17 @@ mod digests;
 mod erasure;
 mod failing_versions;
 mod fencing;
+mod first_requests;
 mod followers;
 mod health;
+mod ingestion;
 mod keys;
 mod late_folds;
 mod late_owners;
 mod links;
 mod lone_nodes;
 mod long_queries;
+mod many_chores;
 mod many_names;
 mod marooned;
 
