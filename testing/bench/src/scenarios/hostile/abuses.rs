@@ -12,7 +12,8 @@ use serde_json::{Map, Value, json};
 
 use super::bystander::vector;
 use super::floods::{
-    cold_queries, keyed_connections, many_writes, silent_connections, unfinished_connections,
+    cold_queries, forwarded_bursts, keyed_connections, many_writes, query_bursts,
+    silent_connections, unfinished_connections,
 };
 use super::stage::{Request, Stage};
 
@@ -41,6 +42,8 @@ pub const ALL: &[(&str, Abuse)] = by_name![
     unfinished_connections,
     keyed_connections,
     cold_queries,
+    query_bursts,
+    forwarded_bursts,
     many_writes,
     write_jam,
     honest_giants,

@@ -107,6 +107,25 @@ pub async fn cold_queries(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
+/// Twice a second, 500 queries come at once for a namespace that is in memory.
+pub async fn query_bursts(stage: &mut Stage) -> Result<()> {
+    stage.open(&[]).await?;
+    bursts(stage).await
+}
+
+/// The same, but both keys call a second node, which owns nothing and forwards all.
+pub async fn forwarded_bursts(stage: &mut Stage) -> Result<()> {
+    stage.open(&[]).await?;
+    stage.add_router().await?;
+    bursts(stage).await
+}
+
+async fn bursts(stage: &mut Stage) -> Result<()> {
+    stage.load("abuser", json!({}), 30_000, row).await?;
+    let requests = Vec::from_iter((0..500).map(|turn| Request::query("abuser", search(turn))));
+    stage.repeat_burst(&requests, Duration::from_millis(500)).await
+}
+
 /// 500 clients write batches of 50 rows to 50 namespaces.
 pub async fn many_writes(stage: &mut Stage) -> Result<()> {
     stage.open(&[]).await?;

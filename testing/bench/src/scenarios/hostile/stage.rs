@@ -142,6 +142,12 @@ impl Stage {
         load(&client, bystander::NAMESPACE, &json!({}), bystander::ROWS, bystander::row).await
     }
 
+    /// Starts a node that owns nothing, on the first node's cores. All later requests go through it.
+    pub async fn add_router(&mut self) -> Result<()> {
+        let router = self.cluster().add_node(&["--weight=0"]).await?;
+        pin_process(&router).map(drop)
+    }
+
     pub fn cluster(&self) -> &LocalCluster {
         self.cluster.as_ref().expect("an abuse opens its stage first")
     }
@@ -152,7 +158,7 @@ impl Stage {
     }
 
     fn client(&self, key: &str) -> Client {
-        client(&self.cluster().node(0).url(), key)
+        client(&self.cluster().urls().pop().expect("a stage has a node"), key)
     }
 
     /// Politely fills one of the abuser's namespaces, and waits until it is indexed.
@@ -212,6 +218,20 @@ impl Stage {
             }
         };
         let _: Result<Vec<()>, _> = timeout(self.length, join_all((0..clients).map(client))).await;
+        Ok(())
+    }
+
+    /// Sends all the `requests` at once, in each `period`. The first burst opens their connections, before the bystander comes.
+    pub async fn repeat_burst(&mut self, requests: &[Request], period: Duration) -> Result<()> {
+        let (abuser, aftermath) = (self.abuser(), self.aftermath.clone());
+        let send = |request: &Request| send(abuser.clone(), request.clone(), aftermath.clone());
+        join_all(requests.iter().map(send)).await;
+        self.begin()?;
+        let mut ticks = tokio::time::interval(period);
+        for _ in 0..self.length.div_duration_f64(period) as u64 {
+            ticks.tick().await;
+            join_all(requests.iter().map(send)).await;
+        }
         Ok(())
     }
 
@@ -284,9 +304,13 @@ fn client(url: &str, key: &str) -> Client {
 
 /// Gives the node the last cores, since other programs tend to be given the first. Returns the rest.
 pub fn pin_node(cluster: &LocalCluster) -> Result<Vec<usize>> {
+    pin_process(&cluster.node(0))
+}
+
+fn pin_process(node: &Process) -> Result<Vec<usize>> {
     let mut shared = cores::allowed()?;
     let own = shared.split_off(shared.len().saturating_sub(CORES));
-    cores::pin(cluster.node(0).pid().context("the node has exited")?, &own)?;
+    cores::pin(node.pid().context("the node has exited")?, &own)?;
     Ok(shared)
 }
 
