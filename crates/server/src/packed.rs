@@ -29,6 +29,13 @@ pub(crate) fn is_query(body: &[u8]) -> bool {
     body.starts_with(QUERY)
 }
 
+/// Whose it is, if it is one.
+pub(crate) fn tenant_of(body: &[u8]) -> Option<Tenant> {
+    let mut fields = Fields(body.strip_prefix(QUERY)?);
+    let (_flags, _id) = (fields.flags::<5>()?, fields.number()?);
+    fields.number().map(Tenant)
+}
+
 /// `None` unless it is a usual query.
 pub(crate) fn pack_query(request: &Request, attempt: &Attempt) -> Option<Bytes> {
     let Attempt { may_claim, from_memory, known_replicas, holders, unwatched_until, .. } = *attempt;
@@ -225,6 +232,13 @@ mod tests {
             assert_eq!(read, Message::Request { request, attempt }.encode());
             assert!((0..packed.len() - 2).all(|end| read_message(&packed.slice(..end)).is_err()));
         }
+    }
+
+    #[test]
+    fn a_packed_query_shows_its_tenant_before_it_is_read() {
+        let (request, attempt) = query(0b10101);
+        assert_eq!(tenant_of(&pack_query(&request, &attempt).unwrap()), Some(request.tenant));
+        assert_eq!([tenant_of(QUERY), tenant_of(&Message::Probe.encode())], [None; 2]);
     }
 
     #[test]

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use freshet_cluster::{Callee, LastPause, Secret, Service};
 use freshet_format::encoding;
+use freshet_governor::Tenant;
 use freshet_host::{Host, Instant};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -22,6 +23,7 @@ use super::handshake;
 use crate::net::dormant::Dormant;
 use crate::net::threads::Priority;
 use crate::net::{Binding, Io, NetworkThreads};
+use crate::packed;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client's request that was held up for longer is declined: its router may have given up, and
@@ -149,6 +151,7 @@ impl Link {
     }
 
     fn start(self: &Arc<Self>, service: Service, Message { call, to, body, .. }: Message) {
+        let tenant = (service == Service::Forward).then(|| packed::tenant_of(&body)).flatten();
         let link = self.clone();
         let run = async move {
             let Called { host, callee, .. } = &link.called;
@@ -178,10 +181,9 @@ impl Link {
         }
         // Locked first, so that the task cannot remove its entry before it is there.
         let mut running = self.running.lock();
-        running.insert(
-            call,
-            self.called.threads.spawn_with(move || Priority::of_peer(is_membership), run),
-        );
+        let (priority, tenant) =
+            (Priority::of_peer(is_membership), tenant.unwrap_or(Tenant::NOBODY));
+        running.insert(call, self.called.threads.spawn_for(tenant, priority, run));
     }
 
     /// A reply already queued is still sent whole, since the caller may hold its beginning.

@@ -68,6 +68,16 @@ impl NetworkThreads {
         self.0.spawn(move |_| priority().into(), task)
     }
 
+    /// The same, for one that runs in the turns of `tenant`.
+    pub(super) fn spawn_for(
+        &self,
+        tenant: Tenant,
+        priority: Priority,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> Task<()> {
+        self.0.spawn(move |_| Place(priority, tenant), task)
+    }
+
     /// The same, for a client's connection. One that `is_in_a_crowd` waits for those that are open.
     pub(super) fn spawn_client(
         &self,

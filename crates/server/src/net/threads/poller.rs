@@ -6,8 +6,8 @@ use std::time::Duration;
 use mio::{Registry, Token};
 use rustix::event::{PollFd, PollFlags};
 
-/// The most events that a thread takes at once.
-const MAX_EVENTS: usize = 64;
+/// The most events that a thread takes at once. Keys take turns only among those that have been taken.
+const MAX_EVENTS: usize = 1024;
 
 /// What has happened to a socket.
 #[derive(Clone, Copy)]
