@@ -59,10 +59,21 @@ pub struct Account {
     received: OnceLock<Instant>,
     first_work: OnceLock<Instant>,
     steps: AtomicU32,
-    /// Where its time has gone, and since when a thread has been working for it, if one is.
-    stages: Mutex<(Stages, Option<Instant>)>,
+    times: Mutex<Times>,
     stop: OnceLock<Stop>,
     waker: AtomicWaker,
+}
+
+#[derive(Default)]
+struct Times {
+    /// Where a run's time has gone.
+    stages: Stages,
+    /// Set while a thread is working for it.
+    working_since: Option<Instant>,
+    /// When the last such work ended.
+    worked_until: Instant,
+    /// When the last wait [beyond its work](Account::note_beyond_work) did.
+    waited_until: Instant,
 }
 
 /// Why a run was stopped.
@@ -85,7 +96,7 @@ impl Account {
             received: OnceLock::new(),
             first_work: OnceLock::new(),
             steps: AtomicU32::new(0),
-            stages: Mutex::default(),
+            times: Mutex::default(),
             stop: OnceLock::new(),
             waker: AtomicWaker::new(),
         })
@@ -139,14 +150,27 @@ impl Account {
 
     /// Counts `time` for the query which is being polled, if one is.
     pub fn note(stage: Stage, time: Duration) {
-        let add = |account: &Arc<Self>| account.stages.lock().0.add(stage, time);
+        let add = |account: &Arc<Self>| account.times.lock().stages.add(stage, time);
+        let _ = CURRENT.try_with(|(_, account)| account.as_ref().map(add));
+    }
+
+    /// The same for a wait from `began` until `now`, of which only what came after its work counts.
+    pub fn note_beyond_work(stage: Stage, began: Instant, now: Instant) {
+        let add = |account: &Arc<Self>| {
+            let mut times = account.times.lock();
+            let since = began.max(times.worked_until);
+            if times.working_since.is_none() {
+                times.stages.add(stage, now - since);
+                times.waited_until = now;
+            }
+        };
         let _ = CURRENT.try_with(|(_, account)| account.as_ref().map(add));
     }
 
     /// A thread has begun work for it that was queued at `since`.
     pub fn begin_work(&self, since: Instant, now: Instant) {
-        let (stages, working_since) = &mut *self.stages.lock();
-        stages.add(Stage::Queue, now - since);
+        let Times { stages, working_since, waited_until, .. } = &mut *self.times.lock();
+        stages.add(Stage::Queue, now - since.max(*waited_until));
         if let Some(earlier) = working_since.replace(now) {
             stages.add(Stage::Cpu, since - earlier);
         }
@@ -154,33 +178,70 @@ impl Account {
 
     /// The work that `began` then has ended. It may have passed its result on already, and more may have begun.
     pub fn end_work(&self, began: Instant, now: Instant) {
-        let (stages, working_since) = &mut *self.stages.lock();
+        let Times { stages, working_since, worked_until, .. } = &mut *self.times.lock();
         if working_since.take_if(|since| *since == began).is_some() {
             stages.add(Stage::Cpu, now - began);
+            *worked_until = now;
         }
     }
 
     /// Where its time has gone until `now`.
     pub fn stages(&self, now: Instant) -> Stages {
-        let (mut stages, working_since) = *self.stages.lock();
+        let Times { mut stages, working_since, .. } = *self.times.lock();
         stages.add(Stage::Cpu, now - working_since.unwrap_or(now));
         stages
     }
 
     /// Adds the times of work that another node has done for it.
     pub fn include(&self, stages: Stages) {
-        self.stages.lock().0.include(stages);
+        self.times.lock().stages.include(stages);
     }
 
     /// Takes over the times of an `earlier` run of the same query.
     pub fn follow(&self, mut earlier: Stages) {
         earlier.restart();
-        self.stages.lock().0 = earlier;
+        self.times.lock().stages = earlier;
     }
 
     /// Ends the run. Only the first reason counts.
     pub fn stop(&self, reason: Stop) {
         let _ = self.stop.set(reason);
         self.waker.wake();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_governor::{Governor, Pool};
+
+    use super::*;
+
+    fn at(millisecond: u64) -> Instant {
+        Instant::after_boot(Duration::from_millis(millisecond))
+    }
+
+    /// The milliseconds of waiting, queueing and working, if a wait lasts until 10 beside this `work`.
+    async fn stages_beside(work: std::ops::Range<u64>) -> Vec<f64> {
+        let memory = Governor::new(1, 1).reserve(Pool::Requests, Tenant::NOBODY);
+        let (account, began) = (Account::new(memory, false), at(work.start));
+        let query = std::pin::pin!(async {
+            for now in 0..20 {
+                match now {
+                    _ if now == work.start => account.begin_work(at(0), began),
+                    _ if now == work.end => account.end_work(began, at(now)),
+                    10 => Account::note_beyond_work(Stage::Freshness, at(0), at(now)),
+                    _ => {}
+                }
+            }
+        });
+        account.run(Share::NOBODY, query).await.unwrap();
+        account.stages(at(20)).milliseconds().take(3).map(|(_, time)| time).collect()
+    }
+
+    #[tokio::test]
+    async fn a_wait_beside_a_search_counts_no_time_twice() {
+        assert_eq!(stages_beside(1..4).await, [6.0, 1.0, 3.0]);
+        assert_eq!(stages_beside(8..12).await, [0.0, 8.0, 4.0]);
+        assert_eq!(stages_beside(13..15).await, [10.0, 3.0, 2.0]);
     }
 }

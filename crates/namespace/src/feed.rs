@@ -47,6 +47,11 @@ impl Applied {
         Self { generation: state.generation, end: state.end }
     }
 
+    /// Whether a state that has come this far has all that one at `other` has.
+    pub(crate) fn includes(self, other: Self) -> bool {
+        self.generation == other.generation && self.end >= other.end
+    }
+
     pub(crate) fn shown_by(head: &Head) -> Self {
         Self { generation: head.generation, end: head.confirmed_end() }
     }

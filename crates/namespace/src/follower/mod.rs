@@ -7,6 +7,7 @@
 //! A confirmed state may be stale. Each query therefore needs one of two proofs, begun after it came:
 //!
 //! - Usually the follower [asks](questions) the owner how far it has applied, and catches up to there.
+//!   It [searches meanwhile](head_start), and keeps that result if its state had come so far already.
 //! - If the owner is silent or gone, it [probes](probe) the bucket for the entries in doubt, within
 //!   its node's [budget], and answers if [none of them matters](doubt).
 //!
@@ -16,6 +17,7 @@
 mod budget;
 mod catch_up;
 mod doubt;
+mod head_start;
 mod knowledge;
 mod listen;
 mod lookahead;
@@ -23,13 +25,14 @@ mod probe;
 mod questions;
 mod rounds;
 
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
 use freshet_governor::Stage;
-use freshet_host::{Account, Instant, Task};
+use freshet_host::{Account, Instant, Task, apart};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Error, QueryOutcome};
 use freshet_storage::errors::unavailable;
@@ -37,9 +40,11 @@ use freshet_storage::head::Head;
 use freshet_storage::log::Room;
 use freshet_storage::position::Position;
 use futures::FutureExt;
+use futures::future::{Either, OptionFuture, select};
 use parking_lot::Mutex;
 
 use self::budget::ProbeBudget;
+use self::head_start::HeadStarts;
 use self::knowledge::Knowledge;
 pub use self::listen::Upstream;
 use self::probe::{Probe, Prober};
@@ -91,6 +96,7 @@ pub struct Follower {
     last_probed: Mutex<Instant>,
     /// The owner's latest answer, with a time before its question was sent.
     last_answer: Mutex<Option<(Instant, Applied)>>,
+    head_starts: HeadStarts,
     /// The usual outcome of a query, whose labels are not worth looking up each time.
     confirmed_answers: metrics::Counter,
     _tasks: [Task<()>; 4],
@@ -137,6 +143,7 @@ impl Follower {
             probes,
             last_probed: Mutex::default(),
             last_answer: Mutex::default(),
+            head_starts: HeadStarts::default(),
             confirmed_answers: queries("owner", "answered"),
             _tasks: tasks,
         }
@@ -202,17 +209,7 @@ impl Follower {
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
         self.replica().usage().note_request();
-        let (proof, answer) = match self.prove_once(call).await {
-            Ok(Proof::Confirmed(applied)) => {
-                let freshness = CatchUp { follower: self, applied };
-                ("owner", parts::query(self.replica(), &freshness, call, request, false).await)
-            }
-            Ok(Proof::Probed(probe)) => {
-                *self.last_probed.lock() = self.replica().context().host.now();
-                ("probe", Box::pin(doubt::answer(self.replica(), &probe, call, request)).await)
-            }
-            Err(error) => ("none", Err(error.into())),
-        };
+        let (proof, answer) = self.prove_and_search(call, request).await;
         let (outcome, answer) = match answer {
             Err(Failure::Error(Error::Damaged(error))) => {
                 // Most likely our segments were collected, and a newer head names others.
@@ -235,6 +232,42 @@ impl Follower {
         answer
     }
 
+    /// Also names the kind of proof.
+    async fn prove_and_search(
+        &self,
+        call: &Call,
+        request: &QueryRequest,
+    ) -> (&'static str, Result<QueryOutcome, Failure>) {
+        let search = async |applied| {
+            let freshness = CatchUp { follower: self, applied };
+            parts::query(self.replica(), &freshness, call, request, false).await
+        };
+        let heard = self.knowledge.heard.borrow().applied;
+        let held = self.replica().read(Applied::of).ok().filter(|held| Some(*held) >= heard);
+        let early = held.filter(|_| self.head_starts.are_of_use());
+        let early = OptionFuture::from(early.map(|held| apart(|| search(held))));
+        let (proof, early) = match select(pin!(self.prove_once(call)), early).await {
+            Either::Left((proof, early)) => (proof, Either::Left(early)),
+            Either::Right((early, proving)) => (proving.await, Either::Right(ready(early))),
+        };
+        let is_fresh =
+            |held: Applied| matches!(proof, Ok(Proof::Confirmed(it)) if held.includes(it));
+        let is_fresh = held.map(is_fresh).inspect(|it| self.head_starts.note(*it)) == Some(true);
+        // A stale search is dropped here, which stops it.
+        let early = OptionFuture::from(is_fresh.then_some(early));
+        if let Some(answer) = early.await.flatten() {
+            return ("owner", answer);
+        }
+        match proof {
+            Ok(Proof::Confirmed(applied)) => ("owner", apart(|| search(applied)).await),
+            Ok(Proof::Probed(probe)) => {
+                *self.last_probed.lock() = self.replica().context().host.now();
+                ("probe", Box::pin(doubt::answer(self.replica(), &probe, call, request)).await)
+            }
+            Err(error) => ("none", Err(error.into())),
+        }
+    }
+
     /// Any question that was sent after a query came serves it. So one that is restarted asks no second.
     async fn prove_once(&self, call: &Call) -> Result<Proof, Error> {
         if !self.replica().is_serving() {
@@ -246,7 +279,7 @@ impl Follower {
         }
         let asked = self.replica().context().host.now();
         let proof = self.prove(call.deadline).await?;
-        Account::note(Stage::Freshness, self.replica().context().host.now() - asked);
+        Account::note_beyond_work(Stage::Freshness, asked, self.replica().context().host.now());
         if let Proof::Confirmed(applied) = proof {
             let mut last_answer = self.last_answer.lock();
             *last_answer = last_answer.filter(|(last, _)| *last > asked).or(Some((asked, applied)));
@@ -315,7 +348,8 @@ fn queries(proof: &'static str, outcome: &'static str) -> metrics::Counter {
     metrics::counter!("freshet_follower_queries_total", "proof" => proof, "outcome" => outcome)
 }
 
-/// An owner's answer to a question that was sent after the query came.
+/// Gives a state that has come as far as `applied`. It is fresh if that includes an owner's answer to a
+/// question that was sent after the query came.
 struct CatchUp<'a> {
     follower: &'a Follower,
     applied: Applied,
@@ -329,9 +363,10 @@ impl Freshness for CatchUp<'_> {
         look: fn(&State) -> T,
     ) -> Result<T, Failure> {
         assert!(std::ptr::eq(replica, &**self.follower.replica()), "the answer was for this one");
-        let Applied { generation, end } = self.applied;
+        let end = self.applied.end;
         let look_if_caught_up = |state: &State| {
-            (state.generation == generation && state.end >= end).then(|| look(state))
+            let is_caught_up = Applied::of(state).includes(self.applied);
+            is_caught_up.then(|| look(state))
         };
         let (host, mut updates) = (&replica.context().host, replica.watch());
         let deadline = deadline.min(host.now() + MAX_CATCH_UP_WAIT);
