@@ -48,10 +48,6 @@ async fn keep_calling(shared: Arc<Shared>) {
         }
         if is_calling && tick.is_terminated() {
             tick.set(shared.host.sleep(TICK).fuse());
-        } else if !is_calling && !tick.is_terminated() {
-            // The last tick comes at once, and so wakes no thread.
-            tick.set(Fuse::terminated());
-            shared.roll_called.notify_waiters();
         }
         tokio::select! {
             biased;

@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 
-/// It covers a query's usual hedge, and a follower's patience with its owner. A timer that nobody waits
-/// for may stay until it is due, so this also bounds their number.
-pub(super) const MAX_SHORT_WAIT: Duration = Duration::from_millis(50);
+/// A timer that nobody waits for may stay until it is due, so this also bounds their number.
+pub(super) const MAX_SHORT_WAIT: Duration = Duration::from_millis(10);
 
 /// The earliest comes first.
 #[derive(Default)]
