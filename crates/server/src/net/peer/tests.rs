@@ -9,6 +9,9 @@ use freshet_cluster::{
     CallError, Callee, Incarnation, Member, Role, RosterVersion, Secret, Service, Transport,
 };
 use freshet_host::{Host, Instant};
+use freshet_model::Name;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -16,14 +19,16 @@ use tokio::sync::{mpsc, watch};
 
 use super::frame::{Inbox, Kind};
 use super::{Called, Peers};
-use crate::Keys;
+use crate::forward::{Attempt, Request};
+use crate::keys::Tenant;
 use crate::net::site::Process;
 use crate::net::{NetworkThreads, Server, ServerSettings, Tls};
+use crate::{Keys, packed};
 
 const SECRET: Secret = Secret([7; 32]);
 const ME: Incarnation = Incarnation { admitted: RosterVersion(3), token: 9 };
 
-/// Echoes a body, except that it panics at "panic" and never answers "hang".
+/// Echoes a body, except that it panics at "panic" and never answers "hang". A query takes its thread for a moment.
 struct Script(mpsc::UnboundedSender<&'static str>);
 
 struct OnDrop<'a>(&'a Script);
@@ -42,6 +47,9 @@ impl Callee for Script {
             let _on_drop = OnDrop(self);
             self.0.send("hanging").unwrap();
             std::future::pending().await
+        }
+        if packed::is_query(&body) {
+            std::thread::sleep(Duration::from_millis(1));
         }
         (to == ME).then_some(body)
     }
@@ -204,6 +212,31 @@ async fn concurrent_calls_of_every_size_get_their_own_replies() {
         });
         futures::future::join_all(calls).await;
     }
+}
+
+#[tokio::test]
+async fn a_forwarded_query_passes_another_keys_burst() {
+    const BURST: usize = 1_000;
+    let fixture = Fixture::start(None);
+    fixture.insist("the link is open").await.unwrap();
+    let attempt = Attempt {
+        may_claim: false,
+        from_memory: true,
+        known_replicas: None,
+        holders: [None; 2],
+        unwatched_until: None,
+        waited: Duration::ZERO,
+        time_left: Duration::from_secs(10),
+    };
+    let ask = async |key| {
+        let query = Request::query(Name::new("cases").unwrap(), Tenant(key), "{}".into());
+        fixture.insist(packed::pack_query(&query, &attempt).unwrap()).await.unwrap();
+        key
+    };
+    let calls = FuturesUnordered::from_iter(std::iter::repeat_n(1, BURST).chain([2]).map(ask));
+    let answered: Vec<u64> = calls.collect().await;
+    let place = answered.iter().position(|key| *key == 2).unwrap();
+    assert!(place < BURST * 9 / 10, "{place}");
 }
 
 #[tokio::test]
