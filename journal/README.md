@@ -132,6 +132,9 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Which thread runs a query](network-threads.md)
 - [Fewer wake-ups, and searches away from the sockets](search-threads.md)
 - [A shorter path from a request's first byte to its reply](short-path.md)
+- [Searching beside a follower's question](beside-the-proof.md)
+- [Five more ways to a cheaper query, which failed](flat-path.md)
+- [A burst of queries from another key](bursts.md)
 - [A long search uses idle cores](idle-cores.md)
 - [A query's cost outside its search](query-overhead.md)
 - [Where the headline's CPU and its slowest queries go](headline-gap.md)
