@@ -7,10 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_cluster::{Incarnation, Wire};
 use freshet_governor::Reservation;
-use freshet_model::request::{AggregateRequest, JointSchema, OutputRequest, QueryRequest};
+use freshet_model::request::{
+    AggregateRequest, JointSchema, NamespaceKeys, OutputRequest, QueryRequest,
+};
 use freshet_model::{
-    Aggregated, Answer, Computed, Error, Id, NAMESPACE, Name, Query, QueryOutcome, Row, ScalarType,
-    Schema, Size, Stamps,
+    Aggregated, Answer, Computed, Error, Id, NAMESPACE, Name, Notes, Profile, Query, QueryOutcome,
+    Row, ScalarType, Schema, Size, Stamps,
 };
 use freshet_namespace::{Found, Task};
 use freshet_search::{Hit, Merged, Partial, Statistics};
@@ -24,6 +26,8 @@ const RESIDENT_PER_BYTE: u64 = 8;
 pub(super) struct Merging {
     request: Arc<QueryRequest>,
     names: Vec<Name>,
+    /// One for each query, if any speaks of `$namespace`.
+    namespace_keys: Option<Vec<NamespaceKeys>>,
     memory: Arc<Reservation>,
     /// Those that exist, by number.
     parts: BTreeMap<usize, Part>,
@@ -38,6 +42,7 @@ pub(super) struct Merging {
     partials: Vec<Partial>,
     partial_bytes: u64,
     merged: Vec<Merged>,
+    pub profile: Profile,
     /// The fetched rows, by query, part and id.
     rows: BTreeMap<(usize, usize, Id), Row>,
 }
@@ -54,11 +59,17 @@ struct Part {
 }
 
 impl Merging {
-    pub fn new(request: Arc<QueryRequest>, names: Vec<Name>, memory: Arc<Reservation>) -> Self {
+    pub fn new(
+        request: Arc<QueryRequest>,
+        names: Vec<Name>,
+        namespace_keys: Option<Vec<NamespaceKeys>>,
+        memory: Arc<Reservation>,
+    ) -> Self {
         Self {
             partials: request.0.iter().map(|_| Partial::default()).collect(),
             request,
             names,
+            namespace_keys,
             memory,
             parts: BTreeMap::new(),
             schemas: BTreeMap::new(),
@@ -67,6 +78,7 @@ impl Merging {
             statistics: Statistics::default(),
             partial_bytes: 0,
             merged: Vec::new(),
+            profile: Profile::default(),
             rows: BTreeMap::new(),
         }
     }
@@ -98,7 +110,8 @@ impl Merging {
     pub fn step(&self, run: u64, number: usize, task: Task) -> Step {
         let part = self.parts.get(&number);
         let joint = self.joint.clone().filter(|_| part.is_some_and(|it| it.needs_schema));
-        Step { run, handle: part.map(|it| it.handle), joint, task, skips_hold: false }
+        let namespace = self.namespace_keys.as_ref().map(|_| self.names[number].clone());
+        Step { run, handle: part.map(|it| it.handle), joint, task, skips_hold: false, namespace }
     }
 
     /// Takes in the `body` of a reply from the part with that `number`.
@@ -125,7 +138,11 @@ impl Merging {
                 part.is_counted = true;
                 self.statistics.merge(&statistics);
             }
-            Found::Partials(partials) if partials.len() == queries.len() => {
+            Found::Partials(mut partials) if partials.len() == queries.len() => {
+                for (partial, keys) in partials.iter_mut().zip(self.namespace_keys.iter().flatten())
+                {
+                    partial.add_namespace(&self.names[number], *keys);
+                }
                 for ((ours, theirs), query) in self.partials.iter_mut().zip(partials).zip(queries) {
                     ours.merge(theirs, query, schema);
                 }
@@ -194,7 +211,8 @@ impl Merging {
     pub fn choose(&mut self) -> Result<BTreeMap<usize, Vec<Vec<u32>>>, Error> {
         let (schema, queries) = self.bound.as_ref().expect("the schemas have been joined");
         let mut winners = BTreeMap::new();
-        for (index, (partial, query)) in self.partials.drain(..).zip(queries).enumerate() {
+        for (index, (mut partial, query)) in self.partials.drain(..).zip(queries).enumerate() {
+            self.profile.merge(std::mem::take(&mut partial.profile));
             let merged = self.memory.cover(|| partial.finish(query, schema))?.map_err(unusable)?;
             if let (Merged::Hits(hits), true) = (&merged, Hit::lacks_attributes(query)) {
                 for hit in hits {
@@ -244,7 +262,8 @@ impl Merging {
         let lacks = |part: &Part| queries.iter().any(|it| !it.can_rank(&schema, &part.schema));
         let lacking = self.parts.iter().filter(|(_, part)| lacks(part));
         let lacking = lacking.map(|(number, _)| self.names[*number].clone()).collect();
-        Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, stamps, lacking })
+        let notes = Notes::of(&self.request, std::mem::take(&mut self.profile));
+        Ok(QueryOutcome { schema, answers, size, cache_hit_ratio, stamps, lacking, notes })
     }
 }
 
@@ -273,6 +292,7 @@ pub(super) fn outcome_of_nothing(request: &QueryRequest) -> QueryOutcome {
         cache_hit_ratio: 1.0,
         stamps: Stamps::Each(Vec::new()),
         lacking: Vec::new(),
+        notes: Notes::of(request, Profile::default()),
     }
 }
 
