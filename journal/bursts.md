@@ -22,6 +22,10 @@ The bystander's p99 in ms, in every run of six seconds. Nodes, indexer and both 
 
 So through a router the median run went from 16 to 11-14, and nothing changed without one. **The aim is about met straight to the owner, and missed through a router.**
 
+## Beside a noisy neighbour
+A tenth of the headline ran on two nodes and those six cores, twice each way. Its p99 was 15 and 13 ms alone, and 37 and 39 with `--neighbour`, against an aim of 30. Nothing was refused.
+Compilers left no core idle for a displaced thread to move to, so that says little about a quiet machine, and nothing was built for it.
+
 ## What is left
 - The slowest queries wait 2-5 ms for their roll call. The sponsor shared its cores with the burst, so this may be the machine's.
 - By reading, a router's link waits among the unread requests before it sends, so that queries share a write. In a burst that is up to ten turns of that line, or 170 tasks.
