@@ -48,6 +48,7 @@ The testers and reviewers that these pages mention were language models.
 - [A full link to the bucket](full-links.md)
 - [A store that limits its rate, and cheap takeovers](throttling.md)
 - [Queries through an outage of the bucket](outages.md)
+- [Reading a roster that has not changed](quiet-roster.md)
 - [Suspicions, and what came of them](suspicions.md)
 - [A search for deadly requests](deadly-requests.md)
 
@@ -107,6 +108,8 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Partial answers, and one query over many namespaces](partial-answers.md)
 - [One namespace over many nodes](spread-namespaces.md)
 - [Expressions, groups and patterns over many rows](expressions.md)
+- [A page of results in one request, more like these, and a profile](page-of-results.md)
+- [Sparse vectors and multi-vectors](sparse-and-multi.md)
 - [Timing every feature: an index for patterns, and the best rows first](every-feature.md)
 - [Dropping a vector, and editing arrays](dropping-a-vector.md)
 - [A request that would lose part of itself is refused](nothing-lost.md)
@@ -134,6 +137,9 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Which thread runs a query](network-threads.md)
 - [Fewer wake-ups, and searches away from the sockets](search-threads.md)
 - [A shorter path from a request's first byte to its reply](short-path.md)
+- [Searching beside a follower's question](beside-the-proof.md)
+- [Five more ways to a cheaper query, which failed](flat-path.md)
+- [A burst of queries from another key](bursts.md)
 - [A long search uses idle cores](idle-cores.md)
 - [A query's cost outside its search](query-overhead.md)
 - [Where the headline's CPU and its slowest queries go](headline-gap.md)

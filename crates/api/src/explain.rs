@@ -54,7 +54,11 @@ impl Plan<'_> {
             Output::Aggregates(all) => self.line(0, format!("work out {} aggregates", all.len())),
             Output::Groups(grouping) => {
                 let keys = self.names(grouping.keys.iter().flat_map(|(_, term)| term.fields()));
-                self.line(0, format!("aggregate the first {} groups by {keys}", grouping.limit));
+                let which = match &grouping.order {
+                    Some(order) => format!("all the groups, to return {} of them,", order.limit),
+                    None => format!("the first {} groups", grouping.limit),
+                };
+                self.line(0, format!("aggregate {which} by {keys}"));
             }
         }
         if let Some(filter) = filter {
@@ -74,6 +78,13 @@ impl Plan<'_> {
                     Effort::Exact => "reading every match",
                 };
                 self.line(depth, format!("by distance of {name}, {how}"));
+            }
+            Ranking::Multi(query) => {
+                let name = self.name(Field::Attribute(query.attribute));
+                self.line(
+                    depth,
+                    format!("by distance of the vectors of {name}, reading every match"),
+                );
             }
             Ranking::Field { field, descending } => self.sort_key(depth, *field, *descending),
             Ranking::Fields(keys) => keys.iter().for_each(|key| self.sort_key(depth, key.0, key.1)),
@@ -102,6 +113,14 @@ impl Plan<'_> {
                 let phrases = phrases.iter().map(|(it, _)| describe_phrase(it, phrase_terms));
                 let tokens = Vec::from_iter(tokens.iter().map(|it| it.0.clone()).chain(phrases));
                 self.line(depth, format!("BM25 of {name} for {tokens:?}, from its text index"));
+            }
+            Score::Sparse(query) => {
+                let (name, keys) =
+                    (self.name(Field::Attribute(query.attribute)), query.terms.len());
+                self.line(
+                    depth,
+                    format!("the product of {name} with {keys} keys, from its column"),
+                );
             }
             Score::Filter(filter) => self.filter(depth, filter),
             Score::Attribute { field, .. } | Score::Distance(field, _) => {

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use crate::{
-    AttributeId, Computation, Document, Effort, Field, Filter, Id, Schema, Score, Term, Vector,
-    VectorId,
+    AttributeId, Computation, Document, Effort, Field, Filter, Id, MultiQuery, Schema, Score, Term,
+    Vector, VectorId,
 };
 
 /// One query. A multi-query is several of these on one snapshot.
@@ -35,16 +35,18 @@ impl Query {
     /// Whether `part`, one of the schemas that `joint` unites, has every vector and text that it ranks by.
     pub fn can_rank(&self, joint: &Schema, part: &Schema) -> bool {
         let Output::Rows { ranking, .. } = &self.output else { return true };
+        let has =
+            |id: AttributeId| part.attribute(&joint.attributes[usize::from(id.0)].name).is_some();
         let has_text = |leaf: &Score| match leaf {
-            Score::Bm25(it) => {
-                part.attribute(&joint.attributes[usize::from(it.attribute.0)].name).is_some()
-            }
+            Score::Bm25(it) => has(it.attribute),
+            Score::Sparse(it) => has(it.attribute),
             _ => true,
         };
         match ranking.ungrouped() {
             Ranking::Nearest { attribute, .. } => {
                 joint.vector(*attribute).is_some_and(|it| part.vector_named(&it.name).is_some())
             }
+            Ranking::Multi(query) => has(query.attribute),
             Ranking::Score(score) => score.leaves().into_iter().all(has_text),
             _ => true,
         }
@@ -87,7 +89,18 @@ pub struct Grouping {
     pub keys: Vec<(String, Term)>,
     /// What to work out for each group.
     pub aggregates: Vec<(String, Aggregate)>,
-    /// How many groups to return, of those with the lowest keys.
+    /// How many groups to keep, of those with the lowest keys.
+    pub limit: usize,
+    /// Which of those to return, unless that is all, by their keys.
+    pub order: Option<Box<GroupOrder>>,
+}
+
+/// An order of groups. It is of no use unless all have been kept, so with any more the answer has none.
+#[derive(Clone, Debug, PartialEq)]
+pub struct GroupOrder {
+    /// Places among the keys and then the aggregates. `true` is descending. Ties go by the keys.
+    pub by: Vec<(usize, bool)>,
+    /// How many groups to return.
     pub limit: usize,
 }
 
@@ -113,6 +126,8 @@ pub enum Ranking {
         /// Only the rows that come after this place.
         after: Option<Box<Cursor>>,
     },
+    /// By the ascending distance of a multi-vector, exactly. Documents that lack it are left out.
+    Multi(MultiQuery),
     /// By a scalar field. Null ranks below every value.
     Field {
         /// The field.

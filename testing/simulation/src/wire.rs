@@ -10,8 +10,8 @@ use http::{Method, Request};
 use serde_json::{Value, json};
 
 use crate::reference::{
-    Answer, Batch, Operation, Options, Query, Related, Relevance, Row, Shape, Shaped, Space,
-    TextSearch, TokenFilter, Vector, distance, half_weights, page, text,
+    Answer, Batch, MAX_DIST, MIN_DIST, Operation, Options, Query, Related, Relevance, Row, Shape,
+    Shaped, Space, TextSearch, TokenFilter, Vector, distance, half_weights, page, text,
 };
 
 /// Begins every row's mark, by which the row can be found in the bucket's raw bytes.
@@ -102,6 +102,8 @@ pub fn document(id: u64, row @ Row { born, stamp, score, shape }: Row) -> Value 
     if shape.has_metadata {
         let page = page(born, id).map_or(json!("none"), |it| below_zero(it).into());
         document["meta"] = json!({"at": {"page": page}, "by": [{"born": born}, null]});
+        document["terms"] = json!({page.to_string(): 1.0, "any": 0.5});
+        document["tokens"] = json!([vector, vector]);
     }
     if shape.has_weight {
         let halves = half_weights(born, id);
@@ -177,6 +179,11 @@ fn write_body(batch: &Batch) -> Value {
     }
     if !batch.upserts.is_empty() {
         body["distance_metric"] = "euclidean_squared".into();
+        if shape.has_metadata {
+            let sparse_knn = json!({"distance_metric": "dot_product"});
+            body["schema"]["terms"] = json!({"type": "{}f16", "sparse_knn": sparse_knn});
+            body["schema"]["tokens"] = "[][4]f16".into();
+        }
         if shape.has_second_vector {
             body["schema"]["second"] =
                 json!({"type": "[3]f16", "ann": true, "nullable": shape.has_text});
@@ -237,6 +244,11 @@ fn query_body(query: &Query) -> Option<Value> {
         Query::Related(Related::OnPage(page)) => {
             rows_where(json!(["meta.at.page", "Eq", below_zero(page)]))
         }
+        Query::Related(Related::Weighing(page)) => {
+            let mut body = rows_where(Value::Null);
+            body["rank_by"] = json!(["terms", "SparseKNN", {below_zero(page).to_string(): 2}]);
+            body
+        }
         Query::Related(Related::Heavier(least)) => {
             leniently(rows_where(json!(["weight", "Gt", below_zero(least)])))
         }
@@ -282,6 +294,20 @@ fn shaped_body(shaped: &Shaped) -> Value {
         }
         Shaped::Groups => {
             json!({"aggregate_by": {"n": ["Count"], "last": ["Max", "id"]}, "group_by": ["score"]})
+        }
+        Shaped::Largest(limit) => {
+            let mut body = shaped_body(&Shaped::Groups);
+            (body["order_by"], body["limit"]) = (json!(["n", "desc"]), limit.into());
+            body
+        }
+        Shaped::Different { to, limit } => {
+            let rank_by = json!(["vector", "kNN", coordinates(Space::First, to)]);
+            let distinct =
+                json!({"vector": "vector", "min_dist": MIN_DIST, "candidates": ROW_LIMIT});
+            let limit = json!({"total": limit, "distinct": distinct});
+            with_rows(
+                json!({"rank_by": rank_by, "limit": limit, "max_dist": MAX_DIST, "profile": true}),
+            )
         }
         Shaped::Highlights(word) => {
             let rank_by = json!(["$fragment", "BM25", word]);
@@ -397,7 +423,7 @@ fn parse_ranking(query: &Query, reply: &Value) -> Option<Answer> {
 }
 
 fn parse_shaped(query: &Query, shaped: &Shaped, reply: &Value) -> Option<Answer> {
-    if *shaped == Shaped::Groups {
+    if matches!(shaped, Shaped::Groups | Shaped::Largest(_)) {
         let group =
             |it: &Value| Some([it["score"].as_u64()?, it["n"].as_u64()?, it["last"].as_u64()?]);
         let groups = reply["aggregation_groups"].as_array()?.iter().map(group);
@@ -434,6 +460,10 @@ fn parse_row(query: &Query, value: &Value) -> Option<(u64, Row)> {
         Query::Nearest { space, to, .. } => {
             expected["$dist"] = (distance(to, space.vector(born, id)) as f64).into();
         }
+        Query::Shaped(Shaped::Different { to, .. }) => {
+            expected["$dist"] = (distance(to, Space::First.vector(born, id)) as f64).into();
+        }
+        Query::Related(Related::Weighing(_)) => expected["$dist"] = 2.0.into(),
         // It depends on every other row, so the checker judges it.
         Query::Keywords { .. } | Query::Shaped(Shaped::Hybrid { .. }) => {
             expected["$dist"] = value["$dist"].clone()

@@ -1,13 +1,15 @@
 //! Queries as clients send them, and their binding.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::aggregate::bind_aggregates;
 use super::binder::{Binder, Purpose, filterable_field, find_field};
+use super::packed::{bind_multi, multi_metric};
 use super::settling::check_same_metric;
 use super::{
-    AggregateRequest, ComputeRequest, Expression, GroupRequest, Literal, PerGroup, ScoreRequest,
-    VectorSource, excerpt,
+    AggregateRequest, Collapse, ComputeRequest, Expression, GroupRequest, Literal, PerGroup,
+    ScoreRequest, VectorSource, excerpt,
 };
 use crate::{
     ClusterShare, Cursor, Effort, Error, Field, Id, Metric, Output, Projection, Query, Ranking,
@@ -39,6 +41,19 @@ pub struct Subquery {
     pub is_probe: bool,
     /// Whether an attribute that the schema lacks is null in every row, and not an error.
     pub unknown_is_null: bool,
+    /// Whether its request has `"profile": true`.
+    pub is_profiled: bool,
+    /// What is taken out of its rows once they are found, if anything.
+    pub trim: Option<Box<Trim>>,
+}
+
+/// See [`Subquery::trim`].
+#[derive(Clone, Debug)]
+pub struct Trim {
+    /// `max_dist`
+    pub max_distance: Option<f64>,
+    /// `limit.distinct`
+    pub collapse: Option<Collapse>,
 }
 
 /// An [`Output`] that names its attributes.
@@ -79,6 +94,8 @@ pub enum RankBy {
         /// Who made the vector.
         source: VectorSource,
     },
+    /// By the ascending distance of this multi-vector from these.
+    Multi(String, Arc<[Vector]>),
     /// By a scalar field.
     Field {
         /// The field.
@@ -130,6 +147,11 @@ impl QueryRequest {
     pub fn ranks_by_score(&self) -> bool {
         let mut outputs = self.0.iter().map(|query| &query.output);
         outputs.any(|it| matches!(it, OutputRequest::Rows { rank_by: RankBy::Score(_), .. }))
+    }
+
+    /// Whether its reply is to have a [`Profile`](crate::Profile).
+    pub fn is_profiled(&self) -> bool {
+        self.0.iter().any(|query| query.is_profiled)
     }
 
     /// Checks every query against `schema`.
@@ -190,7 +212,10 @@ impl Subquery {
             return self.without_unknown(schema).bind_with(binder);
         }
         if self.metric.is_some() && schema.vectors.is_empty() && !schema.unsettled {
-            refuse!("`distance_metric`: the namespace has no vectors");
+            let Some(own) = multi_metric(schema) else {
+                refuse!("`distance_metric`: the namespace has no vectors");
+            };
+            check_same_metric(Some(own), self.metric)?;
         }
         self.check_metric(schema)?;
         let output = match &self.output {
@@ -206,7 +231,7 @@ impl Subquery {
                 }
                 let mut projection = attributes.bind(schema)?;
                 for (name, request) in computed {
-                    if !matches!(request, ComputeRequest::Group(_)) {
+                    if !matches!(request, ComputeRequest::Group(_) | ComputeRequest::Point(_)) {
                         super::check_attribute_name(name)?;
                     }
                     check_computed_name(name, &projection, schema)?;
@@ -244,6 +269,7 @@ impl RankBy {
                 let effort = if *exact { Effort::Exact } else { Effort::Target(target) };
                 Ok(Ranking::Nearest { attribute, vector: vector.clone(), effort, after: None })
             }
+            Self::Multi(name, vectors) => bind_multi(schema, name, vectors).map(Ranking::Multi),
             Self::Score(score) => score.bind(binder).map(Ranking::Score),
             Self::Field { name, descending } => {
                 Ok(Ranking::Field { field: sort_key(schema, name)?, descending: *descending })
@@ -272,7 +298,7 @@ impl CursorRequest {
     fn bind(&self, ranking: &mut Ranking, schema: &Schema) -> Result<(), Error> {
         let Ranking::Nearest { after, .. } = ranking else {
             refuse!(
-                "`after` is only for a `rank_by` with `ANN` or `kNN`: use `offset`, or a filter"
+                "`after` is only for a `rank_by` with `ANN` or `kNN` of one vector: use `offset`, or a filter"
             );
         };
         let as_string = || self.id.to_scalar(ScalarType::String).filter(|_| schema.untyped_id);

@@ -14,10 +14,12 @@ mod groups;
 mod highlight;
 mod histogram;
 mod lookup;
+mod multi;
 mod nearest;
 mod ordered;
 mod parallel;
 pub(crate) mod partial;
+mod profiler;
 mod rows;
 mod scope;
 mod scored;
@@ -33,7 +35,8 @@ use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
 use freshet_model::{
-    Answer, Document, Field, Filter, Grouping, Output, Projection, Query, Ranking, Row, Vectors,
+    Answer, Document, Field, Filter, Grouping, Output, Phase, Profile, Projection, Query, Ranking,
+    Row, Vectors,
 };
 
 use self::aggregate::Aggregates;
@@ -42,8 +45,10 @@ use self::computed::Computing;
 use self::cursor::Resuming;
 use self::groups::Groups;
 pub use self::lookup::TestedRows;
+use self::multi::ByMultiVector;
 use self::nearest::ByDistance;
 use self::ordered::ByField;
+pub use self::profiler::Profiler;
 use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
 use self::scored::{ByScore, token_test_nanos};
@@ -78,6 +83,7 @@ pub struct Search {
 
 enum Work {
     Nearest(Box<ByDistance>, ResultPage),
+    Multi(Box<ByMultiVector>, ResultPage),
     Ordered(ByField, ResultPage),
     Scored(Box<ByScore>, ResultPage),
     /// The ranking is done, but the page's cursor has yet to be found in it.
@@ -92,6 +98,19 @@ enum Work {
     Computing(Box<(Computing, Search, Option<Vec<Row>>)>),
     /// No rows are asked for, or the namespace has no vectors to rank.
     Nothing,
+}
+
+impl Work {
+    /// What a profile calls it. The searches within it take their own laps.
+    fn phase(&self) -> Option<Phase> {
+        match self {
+            Self::Reading(_) => Some(Phase::Read),
+            Self::Aggregates(_) | Self::Groups(_) => Some(Phase::Aggregate),
+            Self::Computing(work) if work.2.is_some() => Some(Phase::Compute),
+            Self::Computing(_) | Self::Staged(_) | Self::Nothing => None,
+            _ => Some(Phase::Rank),
+        }
+    }
 }
 
 impl Search {
@@ -141,7 +160,7 @@ impl Search {
         let mut filter = query.filter;
         let work = match query.output {
             Output::Aggregates(aggregates) if aggregates.iter().any(|it| it.1.has_expression()) => {
-                let all = Grouping { keys: Vec::new(), aggregates, limit: 1 };
+                let all = Grouping { keys: Vec::new(), aggregates, limit: 1, order: None };
                 Work::Groups(Box::new(Groups::new(all, &snapshot)))
             }
             Output::Aggregates(aggregates) => {
@@ -172,6 +191,9 @@ impl Search {
                         let search =
                             ByDistance::new(schema, attribute, vector, page.end(), effort, start);
                         search.map_or(Work::Nothing, |search| Work::Nearest(Box::new(search), page))
+                    }
+                    Ranking::Multi(query) => {
+                        Work::Multi(Box::new(ByMultiVector::new(query, page.end(), segments)), page)
                     }
                     Ranking::Field { field, descending } => {
                         Work::Ordered(ByField::new(field, descending, page.end(), segments), page)
@@ -290,7 +312,9 @@ impl Search {
                         + (segment_rows + tail_rows) * nanos
                 })
                 .sum(),
-            Work::Groups(_) | Work::Staged(_) | Work::Computing(_) => UNFORESEEN_NANOS,
+            Work::Groups(_) | Work::Staged(_) | Work::Computing(_) | Work::Multi(..) => {
+                UNFORESEEN_NANOS
+            }
             Work::Resuming(..) | Work::Reading(_) | Work::Nothing => 0,
         };
         (filter.as_ref().map_or(0, filtering), work)
@@ -298,10 +322,33 @@ impl Search {
 
     /// Goes on as far as the blocks in memory allow. Call it again after [`ReadError::Missing`].
     pub fn run(&mut self, reader: &Reader) -> Result<Answer, ReadError> {
-        self.begin(reader)?;
-        let answer = self.advance(reader).inspect_err(|_| self.scope.window.slide(reader))?;
-        self.scope.window.release_kept();
-        Ok(answer)
+        self.run_with(reader, None)
+    }
+
+    /// The same, with the profile once it has ended.
+    pub fn run_profiled(
+        &mut self,
+        reader: &Reader,
+        profiler: &mut Profiler,
+    ) -> Result<(Answer, Profile), ReadError> {
+        profiler.resume();
+        Ok((self.run_with(reader, Some(profiler))?, profiler.take()))
+    }
+
+    fn run_with(
+        &mut self,
+        reader: &Reader,
+        mut profiler: Option<&mut Profiler>,
+    ) -> Result<Answer, ReadError> {
+        self.begin(reader, profiler.as_deref_mut())?;
+        let answer = self.advance(reader, profiler.as_deref_mut());
+        let answer = answer.inspect_err(|_| self.scope.window.slide(reader));
+        if let Some(profiler) = profiler
+            && let Some(phase) = self.work.phase()
+        {
+            profiler.lap(phase, answer.as_ref().ok().map(Answer::count));
+        }
+        answer.inspect(|_| self.scope.window.release_kept())
     }
 
     /// [Runs](Self::run) each of `searches` with its reader. Those that rank by distance share one
@@ -327,7 +374,10 @@ impl Search {
     }
 
     /// Before the first round, has any idle cores do the work that each segment needs by itself.
-    fn begin(&mut self, reader: &Reader) -> Result<(), ReadError> {
+    fn begin(&mut self, reader: &Reader, profiler: Option<&mut Profiler>) -> Result<(), ReadError> {
+        if let Some(profiler) = profiler.filter(|_| !self.has_begun) {
+            profiler.filter(&mut self.scope, reader)?;
+        }
         if std::mem::replace(&mut self.has_begun, true) {
             return Ok(());
         }
@@ -357,17 +407,23 @@ impl Search {
         }
     }
 
-    fn advance(&mut self, reader: &Reader) -> Result<Answer, ReadError> {
+    fn advance(
+        &mut self,
+        reader: &Reader,
+        mut profiler: Option<&mut Profiler>,
+    ) -> Result<Answer, ReadError> {
         let scope = &mut self.scope;
         let (ranked, page) = match &mut self.work {
             Work::Nothing => return Ok(Answer::Rows(Vec::new())),
             Work::Aggregates(aggregates) => return aggregates.run(scope, reader),
             Work::Groups(groups) => return groups.run(scope, reader),
             Work::Staged(work) => {
-                return Self::run_stages(work, &mut self.is_approximate, scope, reader)
+                return Self::run_stages(work, &mut self.is_approximate, scope, reader, profiler)
                     .map(Answer::Rows);
             }
-            Work::Computing(work) => return Self::compute(work, scope, reader).map(Answer::Rows),
+            Work::Computing(work) => {
+                return Self::compute(work, scope, reader, profiler).map(Answer::Rows);
+            }
             Work::Reading(reading) => return reading.run(scope, reader).map(Answer::Rows),
             Work::Nearest(search, page) => {
                 let ranked = search.run(scope, reader)?;
@@ -375,6 +431,7 @@ impl Search {
                 (ranked, page)
             }
             Work::Resuming(resuming, page) => (resuming.run(page, scope, reader)?, page),
+            Work::Multi(search, page) => (search.run(scope, reader)?, page),
             Work::Scored(search, page) => (search.run(scope, reader)?, page),
             Work::Ordered(search, page)
                 if search.field() == Field::Id && page.projection == Projection::default() =>
@@ -387,11 +444,14 @@ impl Search {
             Work::Ordered(search, page) => (search.run(scope, reader)?, page),
         };
         let mut page = std::mem::take(page);
+        if let (Some(profiler), None) = (&mut profiler, &page.after) {
+            profiler.lap(Phase::Rank, Some(ranked.len()));
+        }
         self.work = match page.after.take() {
             Some(cursor) => Work::Resuming(Box::new(Resuming::new(ranked, *cursor)), page),
             None => Work::Reading(Box::new(Reading::new(ranked, page))),
         };
-        self.advance(reader)
+        self.advance(reader, profiler)
     }
 
     fn run_stages(
@@ -399,9 +459,10 @@ impl Search {
         is_approximate: &mut bool,
         scope: &Scope,
         reader: &Reader,
+        mut profiler: Option<&mut Profiler>,
     ) -> Result<Vec<Row>, ReadError> {
         loop {
-            let found = search.run(reader)?.into_rows();
+            let found = search.run_with(reader, profiler.as_deref_mut())?.into_rows();
             *is_approximate |= search.is_approximate();
             if let Some(rows) = staged.absorb(found) {
                 return Ok(rows);
@@ -418,11 +479,12 @@ impl Search {
         (computing, search, found): &mut (Computing, Self, Option<Vec<Row>>),
         scope: &mut Scope,
         reader: &Reader,
+        profiler: Option<&mut Profiler>,
     ) -> Result<Vec<Row>, ReadError> {
         // The statistics come second. They are usually the ranking's own, and so at hand by then.
         let rows = match found {
             Some(rows) => rows,
-            None => found.insert(search.run(reader)?.into_rows()),
+            None => found.insert(search.run_with(reader, profiler)?.into_rows()),
         };
         computing.prepare(scope, reader)?;
         rows.iter_mut().for_each(|row| computing.apply(scope.snapshot.schema(), row));
