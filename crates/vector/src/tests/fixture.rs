@@ -60,6 +60,13 @@ pub fn distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
 #[derive(Default)]
 pub struct Matches(Vec<bool>, Cell<usize>);
 
+impl Matches {
+    /// The rows at those `positions` that pass `filter`.
+    pub fn of(positions: &[usize], filter: &dyn Fn(usize) -> bool) -> Self {
+        Self(positions.iter().map(|&position| filter(position)).collect(), Cell::new(0))
+    }
+}
+
 /// All of so many rows.
 pub struct Everything(pub u32);
 
@@ -262,9 +269,7 @@ impl Fixture {
         exact: bool,
         filter: &dyn Fn(usize) -> bool,
     ) -> Result<Found, ReadError> {
-        let matches = |positions: &Vec<usize>| {
-            Matches(positions.iter().map(|&p| filter(p)).collect(), Cell::new(0))
-        };
+        let matches = |positions: &[usize]| Matches::of(positions, filter);
         let sets: Vec<_> = self.segments.iter().map(|(part, p)| (part, matches(p))).collect();
         let tail: Vec<_> = self.tail.iter().map(|(part, p)| (part, matches(p))).collect();
         let segments: Vec<_> = sets.iter().map(|(part, set)| (*part, set as _)).collect();
@@ -303,7 +308,7 @@ impl Fixture {
     }
 
     /// What `reader` lacks. Each record is verified as it would be if it were read alone.
-    fn fetch(&self, reader: &Reader) -> Vec<(BlockKey, Block)> {
+    pub fn fetch(&self, reader: &Reader) -> Vec<(BlockKey, Block)> {
         let mut fetched = Vec::new();
         for (object, RecordRef { block, record }) in reader.take_missing_records() {
             if record == block {
