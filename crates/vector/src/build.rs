@@ -1,6 +1,6 @@
 //! Builds a segment's vector index. The bytes depend only on the vectors, the seed and the rotation.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use freshet_format::BlockWriter;
 use freshet_model::{Precision, VectorAttribute};
@@ -12,10 +12,12 @@ use crate::codes::{Codes, NEGLIGIBLE_LENGTH};
 use crate::frame::{Frame, MAX_COORDINATE};
 use crate::groups::Groups;
 use crate::index::{Directory, RefinementLayout, VECTOR_ALIGNMENT};
+use crate::kernels::sift::LINE_ROWS;
 use crate::kernels::{Width, floats};
 use crate::kmeans::Cluster;
 use crate::mapping::MappingPages;
 use crate::points::{Points, map_tasks};
+use crate::probe::SMALL_SEGMENT_ROWS;
 use crate::rotation::Rotation;
 use crate::sieve::{SieveBuilder, SignSpace};
 use crate::{home, kmeans};
@@ -24,30 +26,33 @@ use crate::{home, kmeans};
 const BLOCKS_AT_ONCE: usize = 128;
 /// One part in this many of a segment's rows is too few to decide how the others are coded.
 const SLIVER_DIVISOR: usize = 50;
-/// Fewer codes are scored about as fast without a sieve, and the signs of shorter vectors tell too little.
-const MIN_SIEVE_ROWS: u32 = 4097;
+/// The codes of a segment with up to so many numbers are scanned in next to no time.
+const FEW_NUMBERS: usize = 512 << 10;
+/// Beyond those, a segment has a sieve if its rows fill a line, and one of over so many rows always has.
+const SIEVE_ROWS: RangeInclusive<usize> = LINE_ROWS..=SMALL_SEGMENT_ROWS as usize;
+/// The signs of shorter vectors tell too little.
 const MIN_SIEVE_DIMENSIONS: usize = 33;
 
 /// The rows to aim for in each cluster. Every search pays for every centroid, and a smaller cluster only
-/// makes its rows' codes a little better. That matters most for codes of one bit, which send the most rows
-/// on to be read in full (journal/cheaper-search.md).
+/// makes its rows' codes a little better (journal/fewer-rows-read.md).
 fn cluster_rows(rows: usize, dimensions: usize) -> usize {
     if dimensions <= 256 {
         // Such centroids cost little.
         return (rows.isqrt() / 2).clamp(64, 256).max(rows.isqrt() / 4).min(1024);
     }
-    let root = rows.isqrt() / if code_width(rows, dimensions) == Width::One { 4 } else { 2 };
-    root.max(rows / 1024).clamp(64, 2048)
+    (rows.isqrt() / 2).max(rows / 512).clamp(64, 2048)
 }
 
 /// Scanning is bound by memory, so codes are as short as will keep the shortlist to a few times the
 /// answer. That takes 256 bits a row for short vectors, and more than 384 for embeddings of text
 /// (journal/row-reads.md). A small segment is scanned so fast that the shortlist is the greater cost.
+/// It has no [refinements](crate::refinement), and its searches often allow the widest margins, so it gets both bits at once.
 fn code_width(rows: usize, dimensions: usize) -> Width {
     match dimensions {
-        _ if rows * dimensions <= 512 << 10 => Width::Four,
+        _ if rows * dimensions <= FEW_NUMBERS => Width::Four,
         ..=64 => Width::Four,
         65..=384 => Width::Two,
+        _ if rows <= SMALL_SEGMENT_ROWS as usize => Width::Two,
         _ => Width::One,
     }
 }
@@ -226,8 +231,11 @@ impl<'a> IndexBuilder<'a> {
     /// An empty sieve with room for so many `rows`, if it is to have one.
     fn new_sieve(&self, rows: usize) -> Option<SieveBuilder> {
         let directory = &self.directory;
-        let suits = directory.rows() >= MIN_SIEVE_ROWS
-            && directory.frame.center.len() >= MIN_SIEVE_DIMENSIONS
+        let dimensions = directory.frame.center.len();
+        let unsifted_rows =
+            (FEW_NUMBERS / dimensions).clamp(*SIEVE_ROWS.start(), *SIEVE_ROWS.end());
+        let suits = directory.rows() as usize > unsifted_rows
+            && dimensions >= MIN_SIEVE_DIMENSIONS
             && !directory.beyond_codes;
         let space = SignSpace::new(directory.rotation, directory.code_shape())?;
         suits.then(|| SieveBuilder::with_capacity(space, rows))

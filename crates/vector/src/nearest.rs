@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_format::{Damaged, ReadError, Reader};
+use freshet_format::{Damaged, ReadError, Reader, Tier};
 use freshet_governor::release;
 use freshet_model::{Effort, Metric, Vector, VectorAttribute};
 
@@ -81,9 +81,22 @@ impl Nearest {
         self.best.keep_within(bound);
     }
 
-    /// Has it read every match in full. Call it before the search begins.
-    pub fn make_exact(&mut self) {
-        self.exact = true;
+    /// Has it miss none of a few `matches` in these `indexes`. Call it before the search begins.
+    ///
+    /// It reads them all in full, and then says so, unless codes that are in memory can spare it most of
+    /// those reads. They then have the margins of a page.
+    pub fn make_exact<'a>(
+        &mut self,
+        matches: u64,
+        mut indexes: impl Iterator<Item = &'a Index> + Clone,
+        reader: &Reader,
+    ) -> bool {
+        let do_codes_help = matches / 2 > self.best.count as u64
+            && indexes.clone().all(|index| index.code_tier(reader) == Tier::Memory)
+            && indexes.any(|index| index.rows.tier(reader) != Tier::Memory);
+        (self.best.leeway, self.best.cluster_share) = (Leeway::Certain, None);
+        self.exact |= !do_codes_help;
+        self.exact
     }
 
     /// What other searches may [keep within](Self::keep_within), once it has run.

@@ -12,7 +12,7 @@ use std::iter::repeat_n;
 use freshet_format::{Block, ReadError, Reader};
 
 use crate::codes::{RoundedQuery, weight_of_code};
-use crate::errors::Errors;
+use crate::errors::{Errors, Scored};
 use crate::index::Index;
 use crate::kernels::Batch;
 use crate::leeway::Leeway;
@@ -80,6 +80,6 @@ impl<'a> Refiner<'a> {
         let Some(centroid_distance) = entry.unrefined else { return *entry };
         let of_code = weight_of_code(code_scale, scale) * (entry.estimate - centroid_distance);
         let estimate = centroid_distance + of_code + score;
-        self.errors.entry(entry.segment, entry.row, estimate, scale)
+        self.errors.entry(entry.segment, entry.row, Scored { centroid_distance, estimate, scale })
     }
 }

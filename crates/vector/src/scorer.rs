@@ -4,7 +4,7 @@ use freshet_format::{ReadError, Round};
 use freshet_governor::spend;
 
 use crate::codes::ROUNDING;
-use crate::errors::Errors;
+use crate::errors::{Errors, Scored};
 use crate::kernels::{Batch, floats, select};
 use crate::leeway::Leeway;
 use crate::plan::{Items, Kind};
@@ -39,13 +39,13 @@ pub struct Tally {
     pub measures_early: bool,
     batch_blocks: usize,
     straight_scan: StraightScan,
-    /// Scoring adds to their distances, which makes those their estimates.
     pub listed: Listed,
+    /// One for each of those.
+    estimates: Vec<f32>,
     /// Those less what each row's error is allowed, and the places of the low ones.
     lowered: Vec<f32>,
     places: Vec<u32>,
-    /// For a segment that has refinements: the distances before scoring, and room for the entries.
-    centroid_distances: Vec<f32>,
+    /// Room for the entries of a segment that has refinements.
     refined: Vec<Entry>,
 }
 
@@ -101,14 +101,11 @@ impl<'a, 't> Scorer<'a, 't> {
             Kind::Strips => self.add_strips(target, items)?,
         };
         if self.round.is_complete() {
-            let Listed { rows, distances, .. } = &mut self.tally.listed;
-            let scores = &mut distances[..rows.len()];
+            let Tally { listed, estimates, .. } = &mut *self.tally;
+            listed.distances[..listed.rows.len()].clone_into(estimates);
             // An estimate is rounded in proportion to its centroid's distance, which may be far greater.
-            floats::scale(scores, 1.0 - ROUNDING);
-            if target.index.directory.refinements.is_some() {
-                scores.clone_into(&mut self.tally.centroid_distances);
-            }
-            self.batch.score(target.query.weights(), scores);
+            floats::scale(estimates, 1.0 - ROUNDING);
+            self.batch.score(target.query.weights(), estimates);
             self.offer_all(target)?;
             let Tally { straight_scan, shortlist, listed, places, measures_early, .. } =
                 &mut *self.tally;
@@ -179,17 +176,17 @@ impl<'a, 't> Scorer<'a, 't> {
         );
         if self.tally.shortlist.cutoff().radius.is_infinite() && rows / 4 > self.best.count {
             // Every row is a contender until there is a cutoff, so the best go first and set one.
-            let Tally { listed, places, .. } = &mut *self.tally;
+            let Tally { estimates, places, .. } = &mut *self.tally;
             let is_refined = target.index.directory.refinements.is_some();
             let count = self.best.count * if is_refined { FIRST_REFINED_PER_ROW } else { 1 };
-            least(&listed.distances[..rows], count, places);
+            least(estimates, count, places);
             self.offer(target, &errors)?;
-            let Tally { listed, places, .. } = &mut *self.tally;
-            places.iter().for_each(|&place| listed.distances[place as usize] = f32::NAN);
+            let Tally { estimates, places, .. } = &mut *self.tally;
+            places.iter().for_each(|&place| estimates[place as usize] = f32::NAN);
         }
-        let Tally { shortlist, listed, lowered, places, .. } = &mut *self.tally;
+        let Tally { shortlist, estimates, lowered, places, .. } = &mut *self.tally;
         let (margin, limit) = errors.quick_test(shortlist.cutoff());
-        listed.distances[..rows].clone_into(lowered);
+        estimates.clone_into(lowered);
         floats::add_scaled(lowered, self.batch.scales(), -margin);
         select(lowered, (f32::NEG_INFINITY, limit), places);
         self.offer(target, &errors)
@@ -197,33 +194,35 @@ impl<'a, 't> Scorer<'a, 't> {
 
     /// Offers it the rows at the tally's places.
     fn offer(&mut self, target: &Target<'_>, errors: &Errors) -> Result<(), ReadError> {
-        let Tally {
-            shortlist,
-            listed,
-            places,
-            measures_early,
-            centroid_distances,
-            refined,
-            leeway,
-            ..
-        } = &mut *self.tally;
+        let Tally { shortlist, listed, places, measures_early, estimates, refined, leeway, .. } =
+            &mut *self.tally;
         if places.is_empty() {
             return Ok(());
         }
         let scales = self.batch.scales();
+        let centroid_distance = |place: u32| listed.distances[place as usize] * (1.0 - ROUNDING);
         let entry_at = |&place: &u32| {
-            let (place, segment) = (place as usize, target.segment);
-            errors.entry(segment, listed.rows[place], listed.distances[place], scales[place])
+            let (centroid_distance, place) = (centroid_distance(place), place as usize);
+            let (estimate, scale) = (estimates[place], scales[place]);
+            errors.entry(
+                target.segment,
+                listed.rows[place],
+                Scored { centroid_distance, estimate, scale },
+            )
         };
         if let Some(radius) = shortlist.inner_radius {
             places.retain(|place| !entry_at(place).is_within(radius));
         }
         if let Some(refiner) = Refiner::new(target.index, &target.query, *leeway, target.reader) {
             refined.clear();
-            refined.extend(places.iter().map(|place| Entry {
-                unrefined: Some(centroid_distances[*place as usize]),
-                ..entry_at(place)
-            }));
+            // The quick test that chose these places has wider margins than a row's own.
+            let cutoff = shortlist.cutoff();
+            places.retain(|place| {
+                let entry = Entry { unrefined: Some(centroid_distance(*place)), ..entry_at(place) };
+                let is_admitted = cutoff.admits(&entry);
+                refined.extend(is_admitted.then_some(entry));
+                is_admitted
+            });
             refiner.refine_at_hand(refined, places.iter().map(|&place| scales[place as usize]))?;
             shortlist.extend(refined.drain(..));
         } else {

@@ -14,9 +14,9 @@ use crate::top_k::TopK;
 
 /// How many times its uncertainty an estimate is raised by before it may push other rows out. The
 /// least of many uncertain estimates is far too low, and must not displace a row with a good one.
-const CAUTION: f32 = 1.1;
+const CAUTION: f32 = 1.2;
 /// Refined estimates need less to place the answer's last row, since fewer lie near enough to be lucky.
-const REFINED_CAUTION: f32 = 0.55;
+const REFINED_CAUTION: f32 = 0.65;
 
 /// How many times its uncertainty a row is allowed against the answer's first row, when that row's
 /// distance is measured, and when it is the least of many estimates and so probably too low.
@@ -84,7 +84,7 @@ impl Forecast {
     /// Too low in about one search of three (journal/beyond-memory.md).
     pub const FOR_DISK: Self = Self { refined: 0.05, unrefined: 0.1 };
     /// Too low in one or two of a hundred (journal/refinements.md).
-    pub const FOR_BUCKET: Self = Self { refined: 0.35, unrefined: 0.7 };
+    pub const FOR_BUCKET: Self = Self { refined: 0.4, unrefined: 0.8 };
 }
 
 /// How near a row must be to stay in the shortlist.

@@ -204,11 +204,18 @@ impl ByDistance {
         let total = |count: fn(&Matches<'_>) -> u32| {
             matches.iter().map(|matches| u64::from(count(matches))).sum::<u64>()
         };
-        if total(|it| it.estimate()) > 4 * FEW_ROWS || total(|it| it.count()) > FEW_ROWS {
+        if total(|it| it.estimate()) > 4 * FEW_ROWS {
             return;
         }
-        self.nearest.make_exact();
-        if self.waited_for_filter {
+        let (count, attribute) = (total(|it| it.count()), self.attribute);
+        let with_matches = snapshot.live_segments().iter().zip(matches);
+        let indexes = with_matches
+            .filter(|(_, matches)| matches.estimate() > 0)
+            .flat_map(|(live, _)| live.segment.indexes().vectors.get(attribute));
+        if count <= FEW_ROWS
+            && self.nearest.make_exact(count, indexes, reader)
+            && self.waited_for_filter
+        {
             let vector = Projection { vectors: vec![self.attribute], ..Projection::default() };
             for (matches, segment) in matches.iter().zip(0..) {
                 for row in matches.to_list() {

@@ -35,6 +35,16 @@ impl Width {
         (1 << self as i32) - 1
     }
 
+    /// The mean product of a normal value and the odd number that codes it. A residual's length is about
+    /// this, times its scale and the root of its dimensions. Wider codes have too small an error to need it.
+    pub fn mean_product(self) -> Option<f32> {
+        match self {
+            Self::One => Some(0.798),
+            Self::Two => Some(1.77),
+            Self::Four | Self::Eight => None,
+        }
+    }
+
     /// Just under the mean length of a code's error, in units of its scale. After a random rotation,
     /// that is the same for any vector.
     pub fn least_mean_error(self, dimensions: usize) -> f32 {

@@ -6,6 +6,7 @@ mod fixed_rotation;
 pub mod fixture;
 mod large;
 mod long;
+mod margins;
 mod needles;
 mod order;
 mod paging;
