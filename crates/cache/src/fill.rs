@@ -156,10 +156,10 @@ impl Job {
         queue.enter(Priority::AwaitedFill, ticket, cost).await
     }
 
-    /// Holds a piece back while the namespace is only a standby copy here.
+    /// Holds a piece back while its segment is only a standby copy here.
     async fn keep_pace(&self, bytes: u64) {
         let Tiers { host, disk, standby_pace, .. } = &*self.entry.tiers;
-        let is_standby = || self.entry.holdings().standby.is_some();
+        let is_standby = || self.entry.holdings().is_on_standby(self.name.segment);
         while is_standby()
             && self.is_wanted()
             && let Err(turn) = standby_pace.take(bytes, disk.space.capacity_bytes(), host.now())
@@ -195,9 +195,7 @@ impl Job {
 
     /// Whether the rest is worth its cost. The segment may have died, or its namespace been evicted.
     fn is_wanted(&self) -> bool {
-        let holdings = self.entry.holdings();
-        holdings.wants(self.name.part)
-            && holdings.segments.get(&self.name.segment).is_some_and(|it| it.is_live())
+        self.entry.holdings().wants(self.name.segment, self.name.part)
     }
 
     /// Records what the fill has achieved.

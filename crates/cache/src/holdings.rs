@@ -38,6 +38,8 @@ pub(crate) struct Holdings {
     pub segments: BTreeMap<ObjectId, CachedSegment>,
     pub memory: Place,
     pub disk: Place,
+    /// The place on disk of those of its segments that are only on standby here.
+    pub standby_disk: Place,
     pub heat: Heat,
     /// Set while it is kept for another node's sake.
     pub standby: Option<Standby>,
@@ -183,9 +185,26 @@ impl Holdings {
         }
     }
 
-    /// Whether either tier is to hold the part.
-    pub(crate) fn wants(&self, part: Part) -> bool {
-        self.memory.level.includes(part) || self.disk.level.includes(part)
+    /// Whether either tier is to hold that part of the `segment`, which must be live.
+    pub(crate) fn wants(&self, segment: ObjectId, part: Part) -> bool {
+        match self.segments.get(&segment).filter(|it| it.is_live()) {
+            Some(it) if it.placed.is_on_standby() => self.standby_disk.level.includes(part),
+            Some(_) => self.memory.level.includes(part) || self.disk.level.includes(part),
+            None => false,
+        }
+    }
+
+    /// Whether the `segment` is kept here only for another node's sake.
+    pub(crate) fn is_on_standby(&self, segment: ObjectId) -> bool {
+        self.standby.is_some()
+            || self.segments.get(&segment).is_some_and(|it| it.placed.is_on_standby())
+    }
+
+    /// As [`Self::bytes`], for the segments of a spread namespace that are on standby.
+    pub(crate) fn standby_bytes(&self, part: Part, counts: impl Fn(&CachedPart) -> bool) -> u64 {
+        let segments = self.segments.values().filter(|it| it.placed.is_on_standby());
+        let parts = segments.map(|segment| segment.part(part)).filter(|part| counts(part));
+        parts.map(CachedPart::bytes).fold(0, u64::saturating_add)
     }
 
     pub(crate) fn residency(&self) -> Residency {
@@ -239,7 +258,7 @@ impl CachedSegment {
 
     /// Whether it was [prepared](crate::NamespaceCache::prepare) here, and no new query reads it.
     pub(crate) fn is_unpublished(&self) -> bool {
-        !self.is_wanted() && self.young_until != Instant::default()
+        !self.is_wanted() && !self.placed.is_on_standby() && self.young_until != Instant::default()
     }
 
     pub(crate) fn state(&self) -> State {

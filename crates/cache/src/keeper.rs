@@ -67,14 +67,24 @@ impl Keeper {
         let (tiers, now) = (&*self.tiers, self.tiers.host.now());
         let decay = Heat::decay(now - std::mem::replace(&mut self.last_pass, now));
         let mut for_new_segments = Vec::new();
-        let (mut for_memory, for_disk): (Vec<_>, Vec<_>) =
+        let (mut for_memory, mut for_disk): (Vec<_>, Vec<_>) =
             entries.iter().map(|entry| survey(entry, decay, now, &mut for_new_segments)).unzip();
         for_memory.append(&mut for_new_segments);
+        let (standing_by, mut claims): (Vec<&Arc<Entry>>, Vec<_>) = entries
+            .iter()
+            .filter_map(|entry| Some((entry, standby_claim(&entry.holdings())?)))
+            .unzip();
+        for_disk.append(&mut claims);
         let memory_levels = allot(tiers.memory.resident.capacity_bytes(), &for_memory);
         let disk_levels = is_disk_known.then(|| {
             tiers.disk.update_capacity();
             allot(tiers.disk.space.capacity_bytes(), &for_disk)
         });
+
+        let standby_levels = disk_levels.iter().flat_map(|levels| &levels[entries.len()..]);
+        for (entry, level) in standing_by.iter().zip(standby_levels) {
+            entry.holdings_mut().standby_disk.level = *level;
+        }
 
         let mut states = BTreeMap::from(State::ALL.map(|state| (state, 0_u32)));
         let mut load = idle_load(tiers);
@@ -109,6 +119,14 @@ impl Keeper {
         for (entry, candidate) in busiest_first {
             let turns = if candidate.standby.is_some() { &self.standby_turns } else { &self.turns };
             start_fills(entry, Occasion::Background(turns), None);
+        }
+        for entry in standing_by {
+            start_fills_of(entry, Occasion::Background(&self.standby_turns), Chosen::OnStandby);
+            let holdings = entry.holdings();
+            for part in Part::ALL {
+                standby_bytes += holdings.standby_bytes(part, |it| it.file.is_some());
+                wanted_standby_bytes += holdings.standby_bytes(part, |_| true);
+            }
         }
         gauge!("freshet_cache_standby_bytes").set(standby_bytes as f64);
         gauge!("freshet_cache_standby_demand_bytes").set(wanted_standby_bytes as f64);
@@ -173,6 +191,18 @@ fn survey(
     candidates
 }
 
+/// The claim on the disk of those segments of a spread namespace that are on standby here, if any are.
+fn standby_claim(holdings: &Holdings) -> Option<Candidate> {
+    holdings.segments.values().any(|it| it.placed.is_on_standby()).then(|| Candidate {
+        place: holdings.standby_disk,
+        heat: holdings.heat,
+        bytes: Part::ALL.map(|part| holdings.standby_bytes(part, |_| true)),
+        tenant: Tenant::NOBODY,
+        standby: Some(Level::Everything),
+        is_index_on_disk: false,
+    })
+}
+
 /// Moves a namespace from the level that it had when it was surveyed to the one allotted.
 fn assign(place: &mut Place, surveyed: Level, allotted: Level) {
     if allotted < surveyed {
@@ -189,9 +219,13 @@ fn assign(place: &mut Place, surveyed: Level, allotted: Level) {
 /// Takes out of each tier what has no place there.
 pub(crate) fn evict(tiers: &Tiers, holdings: &mut Holdings) {
     let levels = (holdings.memory.level, holdings.disk.level);
+    let standby_levels = (Level::Nothing, holdings.standby_disk.level);
     for segment in holdings.segments.values_mut() {
-        let has_left = segment.placed.has_left(|| tiers.host.now());
-        let (memory, disk) = if has_left { Default::default() } else { levels };
+        let (memory, disk) = match segment.placed {
+            placed if placed.has_left(|| tiers.host.now()) => Default::default(),
+            placed if placed.is_on_standby() => standby_levels,
+            _ => levels,
+        };
         for part in Part::ALL {
             let cached = segment.part_mut(part);
             if let Some(file) = cached.file.take_if(|_| !disk.includes(part)) {
@@ -219,19 +253,40 @@ pub(crate) fn start_fills(
     occasion: Occasion<'_>,
     only: Option<ObjectId>,
 ) -> Vec<Filling> {
+    start_fills_of(entry, occasion, only.map_or(Chosen::Listed, Chosen::Only))
+}
+
+/// Some of a namespace's segments.
+#[derive(Clone, Copy)]
+enum Chosen {
+    Listed,
+    Only(ObjectId),
+    OnStandby,
+}
+
+fn start_fills_of(entry: &Arc<Entry>, occasion: Occasion<'_>, chosen: Chosen) -> Vec<Filling> {
     let (tiers, now) = (&*entry.tiers, entry.tiers.host.now());
     let mut holdings = entry.holdings_mut();
     let mut fillings = Vec::new();
-    let is_chosen = |id, it: &CachedSegment| {
-        only.map_or(it.is_wanted(), |only| only == id && it.placed.is_wanted(true))
+    let is_chosen = |id, it: &CachedSegment| match chosen {
+        Chosen::Listed => it.is_wanted(),
+        Chosen::Only(only) => only == id && it.placed.is_wanted(true),
+        Chosen::OnStandby => it.placed.is_on_standby(),
     };
     for part in Part::ALL {
-        let wanted = Wanted::of(&holdings, part, occasion);
-        // Indexing waits for a new segment, whose fill would otherwise be overtaken for ever.
-        let rank = if only.is_some() { 0 } else { rank(&holdings, part) };
-        let is_soon = wanted.lacking_bytes(&holdings, part) <= MAX_SOON_BYTES;
+        let (wanted, rank) = match chosen {
+            Chosen::Listed => (Wanted::of(&holdings, part, occasion), rank(&holdings, part)),
+            // Indexing waits for a new segment, whose fill would otherwise be overtaken for ever.
+            Chosen::Only(_) => (Wanted::of(&holdings, part, occasion), 0),
+            Chosen::OnStandby => (Wanted::on_standby(&holdings, part), u64::MAX),
+        };
+        let is_soon = !matches!(chosen, Chosen::OnStandby)
+            && wanted.lacking_bytes(&holdings, part) <= MAX_SOON_BYTES;
         for (id, segment) in holdings.segments.iter_mut().filter(|(id, it)| is_chosen(**id, it)) {
-            let (is_young, is_described) = (now < segment.young_until, !segment.keys.is_empty());
+            let (is_young, is_described) = (
+                now < segment.young_until && !segment.placed.is_on_standby(),
+                !segment.keys.is_empty(),
+            );
             let cached = segment.part_mut(part);
             let mut fill =
                 Fill { segment: *id, part, rank, is_soon, memory: None, disk: None, turn: None };
@@ -291,6 +346,17 @@ impl Wanted {
             is_memory_paid: is_paid(holdings.memory),
             is_disk_paid: is_paid(holdings.disk) || is_standby,
             may_read_disk: !matches!(occasion, Occasion::Closing),
+        }
+    }
+
+    fn on_standby(holdings: &Holdings, part: Part) -> Self {
+        let on_disk = holdings.standby_disk.level.includes(part);
+        Self {
+            in_memory: false,
+            on_disk,
+            is_memory_paid: false,
+            is_disk_paid: true,
+            may_read_disk: false,
         }
     }
 

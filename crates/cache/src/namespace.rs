@@ -95,7 +95,7 @@ impl NamespaceCache {
         for (_, gone) in holdings.segments.iter_mut().filter(|(id, _)| !named.contains(id)) {
             // Without a replica here, nothing else would ever take it off the list.
             gone.is_listed &= gone.is_held();
-            if gone.placed.whereabouts == Whereabouts::Here {
+            if gone.placed.whereabouts != Whereabouts::Elsewhere {
                 gone.placed.set(Whereabouts::WithReplicas, now);
             }
         }

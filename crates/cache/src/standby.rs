@@ -3,6 +3,8 @@
 //! A standby copy is insurance, so it gets only what is spare: [room](crate::plan) that no namespace
 //! in use here wants, no memory, and a small part of the link to the bucket. In all else it is an
 //! ordinary cached namespace that is not open, and its dead segments leave in the same way.
+//!
+//! A spread namespace has such copies of [single segments](crate::Whereabouts::OnStandby), beside those that are searched here.
 
 use std::time::Duration;
 

@@ -18,6 +18,8 @@ pub enum Whereabouts {
     WithReplicas,
     /// On this node.
     Here,
+    /// On another node, and as a [standby copy](crate::standby) on this one's disk.
+    OnStandby,
     /// Not on this node.
     Elsewhere,
 }
@@ -40,8 +42,12 @@ impl Placed {
         match self.whereabouts {
             Whereabouts::WithReplicas => is_listed,
             Whereabouts::Here => true,
-            Whereabouts::Elsewhere => false,
+            Whereabouts::OnStandby | Whereabouts::Elsewhere => false,
         }
+    }
+
+    pub(crate) fn is_on_standby(self) -> bool {
+        self.whereabouts == Whereabouts::OnStandby
     }
 
     /// Whether it must leave the tiers, although snapshots here may still hold it.

@@ -31,3 +31,26 @@ async fn a_holders_segment_outlasts_its_layout_only_where_the_head_will_be_check
         assert_eq!(namespace.state_of(held.place.id) == State::Cold, has_replica);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_on_standby_gets_only_spare_disk_and_reaches_memory_from_there() {
+    for (disk_mib, expected) in [(1024, State::Disk), (40, State::Cold)] {
+        let machine = Machine::new(disk_mib * MIB);
+        let cache = machine.start(256 * MIB).await;
+        let held = Segment::typical(&machine.store, "a", 1, 20).await;
+        let other = Segment::typical(&machine.store, "a", 2, 20).await;
+        let (namespace, layout) = (cache.namespace(&held.namespace), Arc::new(()));
+        let holder: Holder = Arc::<()>::downgrade(&layout);
+        let place_other = async |whereabouts| {
+            let both =
+                [(held.place.clone(), Whereabouts::Here), (other.place.clone(), whereabouts)];
+            namespace.set_whereabouts(&both, &holder);
+            namespace.keep_warm(10.0);
+            machine.wait(8000).await;
+            [&held, &other].map(|it| namespace.state_of(it.place.id))
+        };
+        assert_eq!(place_other(Whereabouts::OnStandby).await, [State::Memory, expected]);
+        assert_eq!(place_other(Whereabouts::Here).await, [State::Memory; 2]);
+        assert_eq!(place_other(Whereabouts::Elsewhere).await, [State::Memory, State::Cold]);
+    }
+}

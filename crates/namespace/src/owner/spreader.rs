@@ -170,7 +170,10 @@ impl Rounds {
             let facts = self.facts(&layout);
             let is_gathered = facts.as_ref().is_some_and(|it| it.is_gathered(&layout.segments));
             if is_gathered {
-                layout.segments.iter_mut().for_each(|it| (it.holder, it.next) = (None, None));
+                layout
+                    .segments
+                    .iter_mut()
+                    .for_each(|it| (it.holder, it.next, it.standby) = (None, None, None));
             } else if let Some(facts) = &facts {
                 plan(facts, &mut layout.segments);
                 if !facts.has_orphans(&layout.segments) {

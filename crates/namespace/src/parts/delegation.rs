@@ -1,4 +1,4 @@
-//! Having a holder do one task of a query, or else doing it here, from the bucket.
+//! Having a holder do one task of a query, or else its standbys, or else doing it here, from the bucket.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -8,9 +8,10 @@ use freshet_cluster::{Incarnation, Rpc, Wire};
 use freshet_host::{Account, Lane, Share};
 use freshet_model::{Error, Query, Selected};
 use freshet_search::Snapshot;
-use futures::future::{Either, select};
+use futures::future::{Either, select, try_join, try_join_all};
 use parking_lot::Mutex;
 
+use super::sum::sum;
 use crate::call::QueryText;
 use crate::context::Context;
 use crate::replica::work::{MAX_INLINE_BYTES, Site};
@@ -51,7 +52,7 @@ impl Delegation {
         self.text.body.len() as u64
     }
 
-    /// Has `holder` do the task. If it fails or is slow, the task is done here.
+    /// Has `holder` do the task. If it fails or is slow, others do.
     pub(super) async fn perform(
         &self,
         site: Site<'_>,
@@ -60,13 +61,54 @@ impl Delegation {
         queries: &[Query],
         task: &Task,
     ) -> Outcome {
-        let here = |reason: &'static str| {
+        let instead = |reason: &'static str| {
             metrics::counter!("freshet_spread_fallbacks_total", "holder" => reason).increment(1);
+            let part = part.clone();
+            Box::pin(self.perform_on_standbys(site, holder, part, queries, task))
+        };
+        self.ask_or_else(site, holder, part, task, instead).await
+    }
+
+    /// Divides a `lost` holder's `part` among the standbys of its segments. Those that have none are searched here.
+    async fn perform_on_standbys(
+        &self,
+        site: Site<'_>,
+        lost: Incarnation,
+        part: Snapshot,
+        queries: &[Query],
+        task: &Task,
+    ) -> Outcome {
+        let here = |part: &Snapshot| {
             let part = part.clone();
             Box::pin(
                 async move { site.perform(part, &Mutex::default(), queries.to_vec(), task).await },
             )
         };
+        // The latest layout may have made the standbys holders already.
+        let (layout, me) = (self.spread.layout(), site.context.cluster.view().me);
+        let (own, others) =
+            part.divide(|info| layout.substitute(info.contents, lost).filter(|it| Some(*it) != me));
+        if others.is_empty() {
+            return here(&own).await;
+        }
+        let asked = others.iter().map(|(standby, share)| {
+            metrics::counter!("freshet_spread_standby_calls_total").increment(1);
+            self.ask_or_else(site, *standby, share, task, move |_| here(share))
+        });
+        let (mut all, own) = try_join(try_join_all(Vec::from_iter(asked)), here(&own)).await?;
+        all.push(own);
+        sum(site, all, (queries, &part), task).await
+    }
+
+    /// The answer of `holder`, or that of a search which starts `instead` if it fails or is slow.
+    async fn ask_or_else<F: Future<Output = Outcome> + Unpin>(
+        &self,
+        site: Site<'_>,
+        holder: Incarnation,
+        part: &Snapshot,
+        task: &Task,
+        instead: impl Fn(&'static str) -> F,
+    ) -> Outcome {
         let asking = pin!(self.ask(site, holder, part, task));
         let waiting = pin!(async {
             if !self.slow.lock().contains(&holder) {
@@ -76,12 +118,12 @@ impl Delegation {
         });
         let asking = match select(asking, waiting).await {
             Either::Left((Some(outcome), _)) => return outcome,
-            Either::Left((None, _)) => return here("failed").await,
+            Either::Left((None, _)) => return instead("failed").await,
             Either::Right(((), asking)) => asking,
         };
-        match select(asking, here("slow")).await {
+        match select(asking, instead("slow")).await {
             Either::Left((Some(Ok(found)), _)) | Either::Right((Ok(found), _)) => Ok(found),
-            Either::Left((_, here)) => here.await,
+            Either::Left((_, instead)) => instead.await,
             Either::Right((failed, asking)) => asking.await.unwrap_or(failed),
         }
     }

@@ -2,22 +2,23 @@
 //!
 //! The replica takes one fresh snapshot and divides it by holder, keeping the tail and the small segments.
 //! Each segment is in exactly one part, and each part gives exactly one result: its holder's, or else
-//! that of a search here, from the bucket. So no row is missed or counted twice, whatever moves meanwhile.
+//! that of its standbys and of a search here, from the bucket. So no row is missed or counted twice, whatever moves meanwhile.
 
 use std::sync::Arc;
 
 use freshet_cache::State;
 use freshet_cluster::Incarnation;
-use freshet_model::{Error, Id, Query, Schema, Selected};
+use freshet_model::{Error, Id, Query, Selected};
 use freshet_search::{Partial, Proximity, Seat, Snapshot, Statistics};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use super::delegation::{Delegation, Outcome};
+use super::sum::{is_count, sum};
 use crate::call::Call;
 use crate::replica::Replica;
 use crate::replica::subqueries::{Filled, fill};
-use crate::replica::work::{Site, sized, unusable};
+use crate::replica::work::{Site, unusable};
 use crate::spread::layout::Layout;
 use crate::task::{Found, Task};
 
@@ -89,10 +90,11 @@ impl Divided {
             others.into_iter().map(|(holder, it)| (Some(holder), it)).chain([(None, own)]);
         let portion = |((holder, snapshot), number)| Portion { number, holder, snapshot };
         let portions = Vec::from_iter(portions.zip(0..).map(portion));
-        let is_count = matches!(task, Task::CountOrSearch(_)) && Statistics::are_needed_by(queries);
         let all = match task {
+            // These are only for its own portions.
+            Task::Locate | Task::SearchWithin(..) | Task::Read(..) => return Err(unusable()),
             Task::CountOrSearch(seats) | Task::Search(seats, _)
-                if !is_count && self.shares_bound(queries) =>
+                if !is_count(task, queries) && self.shares_bound(queries) =>
             {
                 let statistics = task.statistics().cloned().unwrap_or_default();
                 self.nearest_first(site, portions, queries, seats, statistics).await?
@@ -100,21 +102,7 @@ impl Divided {
             _ => self.on_each(site, &portions, queries, task).await?,
         };
 
-        let ratio = all.iter().map(|(_, ratio)| *ratio).fold(1.0, f64::min);
-        let bytes = all.iter().map(|(found, _)| found.resident_bytes()).sum();
-        let sum = match task {
-            _ if is_count => Found::Statistics(Statistics::default()),
-            Task::CountOrSearch(_) | Task::Search(..) => {
-                Found::Partials(queries.iter().map(|_| Partial::default()).collect())
-            }
-            Task::Fetch(..) => Found::Rows(vec![Vec::new(); queries.len()]),
-            // These are only for its own portions.
-            Task::Locate | Task::SearchWithin(..) | Task::Read(..) => return Err(unusable()),
-        };
-        let add_all = |queries: &[Query], schema: &Schema| {
-            all.into_iter().try_fold(sum, |sum, (found, _)| add(sum, found, queries, schema))
-        };
-        let mut sum = sized(&site.context.host, bytes, (queries, snapshot), add_all).await?;
+        let (mut sum, ratio) = sum(site, all, (queries, snapshot), task).await?;
         if let (Found::Partials(partials), Task::CountOrSearch(seats) | Task::Search(seats, _)) =
             (&mut sum, task)
         {
@@ -216,20 +204,4 @@ impl Divided {
             Task::Locate | Task::Read(..) => task.clone(),
         })
     }
-}
-
-fn add(mut sum: Found, found: Found, queries: &[Query], schema: &Schema) -> Result<Found, Error> {
-    match (&mut sum, found) {
-        (Found::Statistics(ours), Found::Statistics(theirs)) => ours.merge(&theirs),
-        (Found::Partials(ours), Found::Partials(theirs)) if ours.len() == theirs.len() => {
-            for ((ours, theirs), query) in ours.iter_mut().zip(theirs).zip(queries) {
-                ours.merge(theirs, query, schema);
-            }
-        }
-        (Found::Rows(ours), Found::Rows(theirs)) if ours.len() == theirs.len() => {
-            ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.extend(theirs));
-        }
-        _ => return Err(unusable()),
-    }
-    Ok(sum)
 }

@@ -69,7 +69,8 @@ pub(crate) fn adopt(context: &Arc<Context>, name: &Name, layout: Arc<Layout>) ->
     let view = context.cluster.view();
     let whereabouts = |it: &Placement| match it.holder {
         Some(_) if view.me.is_none() || ![it.holder, it.next].contains(&view.me) => {
-            Whereabouts::Elsewhere
+            let is_standby = it.standby.is_some_and(|(node, _)| Some(node) == view.me);
+            if is_standby { Whereabouts::OnStandby } else { Whereabouts::Elsewhere }
         }
         // Beside the segments that it is to replace, a new one might not fit.
         Some(_) if it.is_published => Whereabouts::Here,

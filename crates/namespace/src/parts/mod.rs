@@ -8,5 +8,6 @@ mod delegation;
 pub(crate) mod divided;
 pub(crate) mod holder;
 mod query;
+mod sum;
 
 pub(crate) use self::query::query;

@@ -91,7 +91,7 @@ impl Holders<'_> {
 
     fn warm_holder(&self, piece: &Piece) -> Option<Incarnation> {
         let least = if self.is_of_index(piece) { State::Index } else { State::Disk };
-        self.layout.get(piece.0).filter(|it| it.state >= least)?.holder
+        self.layout.get(piece.0)?.nodes_with(least).next()
     }
 
     /// Also gives the pieces that were left when a call failed.

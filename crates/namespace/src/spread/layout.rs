@@ -41,6 +41,9 @@ pub(crate) struct Placement {
     pub state: State,
     /// A node that is caching it, so as to become its holder.
     pub next: Option<Incarnation>,
+    /// A node that keeps a copy on its disk, and is asked if the holder fails. With it, how much of that it has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<(Incarnation, State)>,
     /// When this owner first saw that move.
     #[serde(skip)]
     pub moving_since: Option<Instant>,
@@ -69,6 +72,11 @@ impl Layout {
         self.get(contents)?.holder
     }
 
+    /// A node other than `lost` that has at least the segment's index.
+    pub(crate) fn substitute(&self, contents: ObjectId, lost: Incarnation) -> Option<Incarnation> {
+        self.get(contents)?.nodes_with(State::Index).find(|node| *node != lost)
+    }
+
     pub(crate) fn has_holders(&self) -> bool {
         self.segments.iter().any(|it| it.holder.is_some())
     }
@@ -89,6 +97,12 @@ impl Layout {
 }
 
 impl Placement {
+    /// Its holder and then its standby, as far as each has at `least` so much of it.
+    pub(crate) fn nodes_with(&self, least: State) -> impl Iterator<Item = Incarnation> {
+        let copies = self.holder.map(|holder| (holder, self.state)).into_iter().chain(self.standby);
+        copies.filter(move |(_, state)| *state >= least).map(|(node, _)| node)
+    }
+
     pub(crate) fn new(info: SegmentInfo, is_published: bool) -> Self {
         Self {
             info,
@@ -96,6 +110,7 @@ impl Placement {
             holder: None,
             state: State::Cold,
             next: None,
+            standby: None,
             moving_since: None,
         }
     }

@@ -92,6 +92,44 @@ fn the_part_of_a_holder_that_is_cut_off_is_read_from_the_bucket_and_then_given_t
 }
 
 #[test]
+fn with_room_on_the_disks_a_holder_is_lost_and_no_query_reads_the_bucket() {
+    let with_room = |plan: &mut Plan| {
+        with_small_nodes(plan);
+        plan.settings.part_limit_bytes = 64 << 10;
+    };
+    for is_killed in [true, false] {
+        tell(with_room, async |client| {
+            let (fleet, (owner, holder)) = (&client.fleet, create_spread(client).await);
+            let _cut =
+                (!is_killed).then(|| fleet.world.sever(Place::Process(holder), Place::Processes));
+            if is_killed {
+                fleet.kill(holder);
+            }
+            succeed(client, owner, READ).await;
+            assert_eq!(segment_reads(client), 0);
+            for _ in 0..200 {
+                succeed(client, owner, READ).await;
+                sleep(ms(100)).await;
+            }
+            let is_sound = |(node, is_warm): &(Option<usize>, bool)| {
+                *is_warm && node.is_some_and(|it| it != holder)
+            };
+            assert!(parts(client).iter().all(is_sound), "{:?}", parts(client));
+            // Only a segment's new standby has read it since: once for each of its two parts.
+            let mut reads = fleet.world.storage.take_requests();
+            reads.retain(|it| {
+                it.verb == Verb::Get && it.key.contains("/segments/") && it.from != holder
+            });
+            reads.sort_by(|one, other| one.key.cmp(&other.key));
+            for of_segment in reads.chunk_by(|one, other| one.key == other.key) {
+                let readers = Vec::from_iter(of_segment.iter().map(|it| it.from));
+                assert!(readers == [readers[0]; 2], "{} by {readers:?}", of_segment[0].key);
+            }
+        });
+    }
+}
+
+#[test]
 fn the_next_owner_leaves_the_parts_where_they_are() {
     tell(with_small_nodes, async |client| {
         let (fleet, (owner, holder)) = (&client.fleet, create_spread(client).await);

@@ -4,6 +4,7 @@
 //! One without a holder goes to a node that has it cached already, or else to the emptiest. A node's
 //! *load* is the share of its [capacity](Capacity) that its segments take.
 
+mod standbys;
 #[cfg(test)]
 mod tests;
 
@@ -139,6 +140,7 @@ pub(crate) fn plan(facts: &Facts, segments: &mut [Placement]) {
     }
     // These come last. They will replace others, and so are no reason to move anything.
     loads.place_all(segments, &built);
+    standbys::choose(facts, &loads.chosen, segments);
     for segment in segments {
         let holder = facts.place_of(segment.holder.or(Some(facts.nodes[0].id)));
         segment.state = holder.map_or(State::Cold, |holder| facts.nodes[holder].state(segment));
@@ -205,8 +207,10 @@ impl Loads<'_> {
         let Some(best) = best else { return };
         // A cache that overflows drops all of the namespace's rows. A node that is only restarting
         // would then have cost far more than its own part.
+        // A standby answers for it meanwhile, from room that is spare.
+        let is_standby = segment.standby.is_some_and(|(node, _)| node == nodes[best].id);
         let overfills = self.with(best, segment) > self.by_node.iter().copied().fold(1.0, f64::max)
-            && nodes[best].state(segment) == State::Cold;
+            && (nodes[best].state(segment) == State::Cold || is_standby);
         if segment.holder.is_none() || !overfills || self.facts.may_overfill {
             self.assign(best, segment);
         }

@@ -57,6 +57,46 @@ fn bytes_on(token: u64, segments: &[Placement]) -> u64 {
     held.map(|it| it.info.bytes).sum()
 }
 
+/// The same, with the standbys' copies on their disks.
+fn settle_with_standbys(facts: &mut Facts, segments: &mut [Placement]) {
+    settle(facts, segments);
+    for (segment, (standby, _)) in segments.iter().filter_map(|it| Some((it, it.standby?))) {
+        let node = facts.place_of(Some(standby)).unwrap();
+        facts.nodes[node].cached.insert(segment.info.contents, State::Disk);
+    }
+    plan(facts, segments);
+}
+
+#[test]
+fn a_lost_holders_segments_go_to_their_standbys_which_are_all_the_other_nodes() {
+    let (mut facts, mut segments) = (facts(4), segments([500; 24]));
+    settle_with_standbys(&mut facts, &mut segments);
+    let before = segments.clone();
+    assert!(before.iter().all(|it| it.standby.is_some_and(|(node, _)| Some(node) != it.holder)));
+    let lost = facts.nodes.pop().map(|node| node.id);
+    plan(&facts, &mut segments);
+    for (old, new) in before.iter().zip(&segments).filter(|(old, _)| old.holder == lost) {
+        assert_eq!(new.holder.map(|holder| (holder, new.state)), old.standby);
+    }
+    assert!((0..3).all(|node| bytes_on(node, &segments) == 4_000));
+}
+
+#[test]
+fn standby_copies_fill_no_disk_and_are_not_made_of_an_idle_namespace() {
+    for (count, is_in_use, expected) in
+        [(24, true, 24), (48, true, 12), (64, true, 0), (24, false, 0)]
+    {
+        let (mut facts, mut segments) =
+            (Facts { is_in_use, ..facts(4) }, segments(vec![500; count]));
+        settle(&mut facts, &mut segments);
+        let with_standby = segments.iter().filter(|it| it.standby.is_some()).count();
+        assert!(
+            (expected.max(1) - 1..=expected).contains(&with_standby),
+            "{with_standby} of {count}"
+        );
+    }
+}
+
 #[test]
 fn five_nodes_worth_fits_six_and_the_smallest_segments_stay_with_the_replicas() {
     let mut segments = segments((0..70).map(|it| 400 + it * 9).chain([50, 20]));
