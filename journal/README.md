@@ -83,6 +83,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Pages are exact, and standings are gone](exact-pages.md)
 - [A cheaper search that still tests every row](cheaper-search.md)
 - [The order of tiles, and what a search of millions of real rows costs](order-of-tiles.md)
+- [Reading fewer full vectors](fewer-rows-read.md)
 - [A cursor for rankings by distance](cursor.md)
 - [How far a search goes](search-effort.md)
 - [Recall that each namespace measures and holds](recall-audits.md)
@@ -104,6 +105,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Percentiles and distinct values](percentiles.md)
 - [Partial answers, and one query over many namespaces](partial-answers.md)
 - [One namespace over many nodes](spread-namespaces.md)
+- [Standby copies of a spread namespace](spread-standbys.md)
 - [Expressions, groups and patterns over many rows](expressions.md)
 - [Timing every feature: an index for patterns, and the best rows first](every-feature.md)
 - [Dropping a vector, and editing arrays](dropping-a-vector.md)

@@ -17,6 +17,12 @@ pub(super) fn with_small_nodes(plan: &mut Plan) {
     plan.weather = Weather::fair(5..=20);
 }
 
+/// The namespace is still too large for one node, but four have room for two copies.
+fn with_room_for_standbys(plan: &mut Plan) {
+    with_small_nodes(plan);
+    plan.settings.part_limit_bytes = 64 << 10;
+}
+
 /// The address of each node that has a part, and whether it has all of that cached.
 fn parts(client: &Client) -> Vec<(Option<usize>, bool)> {
     let fleet = &client.fleet;
@@ -93,12 +99,8 @@ fn the_part_of_a_holder_that_is_cut_off_is_read_from_the_bucket_and_then_given_t
 
 #[test]
 fn with_room_on_the_disks_a_holder_is_lost_and_no_query_reads_the_bucket() {
-    let with_room = |plan: &mut Plan| {
-        with_small_nodes(plan);
-        plan.settings.part_limit_bytes = 64 << 10;
-    };
     for is_killed in [true, false] {
-        tell(with_room, async |client| {
+        tell(with_room_for_standbys, async |client| {
             let (fleet, (owner, holder)) = (&client.fleet, create_spread(client).await);
             let _cut =
                 (!is_killed).then(|| fleet.world.sever(Place::Process(holder), Place::Processes));
@@ -149,6 +151,26 @@ fn purged_rows_and_deleted_namespaces_leave_the_holders_disks() {
         let deletes = (0..ROWS).step_by(5).collect();
         client.perform(NAME, Operation::Write(Batch { deletes, ..Batch::default() })).await;
         let before = fleet.world.storage.named_segments(NAME);
+        read_for(client, UNTIL_SETTLED).await;
+        assert_ne!(fleet.world.storage.named_segments(NAME), before);
+        (0..NODES).for_each(|node| assert_eq!(dead_cache_files(fleet, node), []));
+
+        client.perform(NAME, Operation::Delete).await;
+        sleep(ms(20_000)).await;
+        (0..NODES).for_each(|node| assert_eq!(fleet.disk(node).files(), []));
+    });
+}
+
+#[test]
+fn purged_rows_and_deleted_namespaces_leave_the_standby_copies() {
+    tell(with_room_for_standbys, async |client| {
+        let fleet = &client.fleet;
+        create_spread(client).await;
+        let files: usize = (0..NODES).map(|node| fleet.disk(node).files().len()).sum();
+        let before = fleet.world.storage.named_segments(NAME);
+        assert_eq!(files, 2 * 2 * before.len());
+        let deletes = (0..ROWS).step_by(20).collect();
+        client.perform(NAME, Operation::Write(Batch { deletes, ..Batch::default() })).await;
         read_for(client, UNTIL_SETTLED).await;
         assert_ne!(fleet.world.storage.named_segments(NAME), before);
         (0..NODES).for_each(|node| assert_eq!(dead_cache_files(fleet, node), []));
