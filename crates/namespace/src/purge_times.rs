@@ -14,14 +14,15 @@ pub(crate) fn purge_times(
     now: i64,
 ) -> Vec<(ObjectId, i64)> {
     let (mut times, mut is_any_row_hidden) = (Vec::new(), false);
+    let deadlines = purging.deadlines(ceiling, now);
     for (segment, hidden) in snapshot.segments() {
         let object = segment.info().object;
         let for_tombstones = match (segment.info().tombstones, is_any_row_hidden) {
             (0, _) => None,
             (_, false) => Some(AT_ONCE),
-            (_, true) => purging.tombstones_due(object, ceiling, now),
+            (_, true) => deadlines.of_tombstones(object),
         };
-        let for_rows = (hidden > 0).then(|| purging.due(object, ceiling, now));
+        let for_rows = (hidden > 0).then(|| deadlines.of_rows(object));
         times.extend(for_rows.into_iter().chain(for_tombstones).min().map(|due| (object, due)));
         is_any_row_hidden |= hidden > 0;
     }

@@ -10,6 +10,7 @@
 //! A deleted row's id is also in a tombstone, in a newer segment, which can go only after the row has.
 //! So a segment that is rewritten passes its date on to the newer ones that have tombstones.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_format::ObjectId;
@@ -61,6 +62,41 @@ pub fn date_without_delay(since: i64, wait_ms: i64) -> i64 {
     since.saturating_sub(wait_ms / TOMBSTONE_DELAY_PARTS).max(AT_ONCE)
 }
 
+/// When rows that have been hidden `since` then are due, under this `wait_ms`.
+fn rows_due(since: i64, wait_ms: i64, now: i64) -> i64 {
+    now.min(since).saturating_add(wait_ms)
+}
+
+/// The same for tombstones. They have waited already, so a date in the future does not make them wait again.
+fn tombstones_due(since: i64, wait_ms: i64, now: i64) -> i64 {
+    let due = since.saturating_add(wait_ms).saturating_add(wait_ms / TOMBSTONE_DELAY_PARTS);
+    if since == AT_ONCE || since > now { AT_ONCE } else { due }
+}
+
+/// Each segment's first date in a list, as `change` leaves it.
+fn by_segment(dates: &[(ObjectId, i64)], change: impl Fn(i64) -> i64) -> BTreeMap<ObjectId, i64> {
+    dates.iter().rev().map(|&(segment, since)| (segment, change(since))).collect()
+}
+
+/// When each segment should be rewritten, for a caller that asks about them all. There may be thousands.
+pub struct Deadlines {
+    rows: BTreeMap<ObjectId, i64>,
+    undated_rows: i64,
+    tombstones: BTreeMap<ObjectId, i64>,
+}
+
+impl Deadlines {
+    /// As [`Purging::due`].
+    pub fn of_rows(&self, segment: ObjectId) -> i64 {
+        self.rows.get(&segment).copied().unwrap_or(self.undated_rows)
+    }
+
+    /// As [`Purging::tombstones_due`].
+    pub fn of_tombstones(&self, segment: ObjectId) -> Option<i64> {
+        self.tombstones.get(&segment).copied()
+    }
+}
+
 impl Purging {
     /// Whether it says nothing.
     pub fn is_empty(&self) -> bool {
@@ -83,7 +119,19 @@ impl Purging {
         if self.is_asked_for(segment) {
             return AT_ONCE;
         }
-        self.since(segment, now).unwrap_or(now).saturating_add(wait_ms(self.within(ceiling)))
+        rows_due(self.since(segment, now).unwrap_or(now), wait_ms(self.within(ceiling)), now)
+    }
+
+    /// Those of all segments.
+    pub fn deadlines(&self, ceiling: Duration, now: i64) -> Deadlines {
+        let wait = wait_ms(self.within(ceiling));
+        let mut rows = by_segment(&self.hidden_since, |since| rows_due(since, wait, now));
+        if let Some(PurgeRequest::Rewrite(asked)) = &self.request {
+            rows.extend(asked.iter().map(|&segment| (segment, AT_ONCE)));
+        }
+        let tombstones =
+            by_segment(&self.tombstones_since, |since| tombstones_due(since, wait, now));
+        Deadlines { rows, undated_rows: rows_due(now, wait, now), tombstones }
     }
 
     /// The date that `segment`, which has hidden rows, passes on when it is rewritten.
@@ -99,13 +147,10 @@ impl Purging {
         }
     }
 
-    /// When `segment` should be rewritten for its tombstones, if it should. They have waited already,
-    /// so a date in the future does not make them wait again.
+    /// When `segment` should be rewritten for its tombstones, if it should.
     pub fn tombstones_due(&self, segment: ObjectId, ceiling: Duration, now: i64) -> Option<i64> {
         let &(_, since) = self.tombstones_since.iter().find(|(dated, _)| *dated == segment)?;
-        let wait = wait_ms(self.within(ceiling));
-        let due = since.saturating_add(wait).saturating_add(wait / TOMBSTONE_DELAY_PARTS);
-        Some(if since == AT_ONCE || since > now { AT_ONCE } else { due })
+        Some(tombstones_due(since, wait_ms(self.within(ceiling)), now))
     }
 
     /// With all that was deleted before this time due at once.
@@ -132,7 +177,11 @@ impl Purging {
 
     /// What `hidden_since` should be, if just these segments have hidden rows.
     pub fn dates_of(&self, segments: &[ObjectId], now: i64) -> Vec<(ObjectId, i64)> {
-        segments.iter().map(|&segment| (segment, self.since(segment, now).unwrap_or(now))).collect()
+        let dates = by_segment(&self.hidden_since, |since| now.min(since));
+        segments
+            .iter()
+            .map(|&segment| (segment, dates.get(&segment).copied().unwrap_or(now)))
+            .collect()
     }
 }
 
@@ -151,6 +200,24 @@ mod tests {
         assert_eq!(dated.dates_of(&[SEGMENT], 1_000), [(SEGMENT, 1_000)]);
         assert_eq!(dated.due(SEGMENT, CEILING, 9_000), 55_000);
         assert_eq!(dated.due(SEGMENT, CEILING, 1_000), 51_000);
+    }
+
+    #[test]
+    fn the_deadlines_of_all_segments_are_those_of_each() {
+        let dates =
+            [(1, 5_000), (2, AT_ONCE), (3, 20_000), (1, 7_000)].map(|(id, at)| (ObjectId(id), at));
+        for request in [None, Some(PurgeRequest::Rewrite(vec![ObjectId(3), ObjectId(4)]))] {
+            let (hidden_since, tombstones_since) = (dates.into(), dates[1..].into());
+            let purging = Purging { hidden_since, tombstones_since, request, ..Purging::default() };
+            let deadlines = purging.deadlines(CEILING, 9_000);
+            for segment in (0..5).map(ObjectId) {
+                assert_eq!(deadlines.of_rows(segment), purging.due(segment, CEILING, 9_000));
+                assert_eq!(
+                    deadlines.of_tombstones(segment),
+                    purging.tombstones_due(segment, CEILING, 9_000)
+                );
+            }
+        }
     }
 
     #[test]

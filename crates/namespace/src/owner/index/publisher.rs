@@ -3,6 +3,7 @@
 //! It is the async shell around the [`Schedule`]. It sleeps without a timer once nothing is left to
 //! do, and until then always has one, so an idle namespace becomes up to date and then costs nothing.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -299,7 +300,7 @@ impl Publisher {
 
     fn shapes(&self, state: &State, checkpointed: &[ObjectId]) -> Vec<(ObjectId, Shape)> {
         let Some(snapshot) = state.documents.snapshot() else { return Vec::new() };
-        let schema = snapshot.schema();
+        let (schema, checkpointed) = (snapshot.schema(), BTreeSet::from_iter(checkpointed));
         let shapes = snapshot.segments().map(|(segment, hidden)| {
             let info = segment.info();
             let merging = self.merges.iter().any(|job| job.merges(info.object));

@@ -226,9 +226,12 @@ pub(crate) fn is_merged(snapshot: &Snapshot, limit_bytes: u64) -> bool {
 
 /// Whether opening the namespace would look up so many ids that it should get a new checkpoint.
 pub(super) fn needs_checkpoint(segments: &[Shape], is_quiet: bool, least_lookups: u64) -> bool {
-    let lookups = segments.iter().enumerate().map(|(index, newer)| {
-        let older = segments[..index].iter().filter(|it| !(it.checkpointed && newer.checkpointed));
-        older.count() as u64 * (u64::from(newer.rows) + u64::from(newer.tombstones))
+    let mut checkpointed = 0;
+    let lookups = segments.iter().zip(0u64..).map(|(newer, older)| {
+        // The checkpoint covers the pairs of which it has both.
+        let covered = if newer.checkpointed { checkpointed } else { 0 };
+        checkpointed += u64::from(newer.checkpointed);
+        (older - covered) * (u64::from(newer.rows) + u64::from(newer.tombstones))
     });
     let for_rows = total(segments, |shape| shape.rows.into()) / BUSY_CHECKPOINT_ROWS_DIVISOR;
     let while_busy = least_lookups.saturating_mul(BUSY_CHECKPOINT_FACTOR).max(for_rows);
@@ -259,13 +262,20 @@ pub(super) fn choose_merge(
         writes = Writes::Steady;
     }
     let units = units(segments, limit_bytes);
+    // Once writes have stopped nothing piles up, so a split merge can wait. Started now, it would hold a place
+    // that a purge may need, and its output would soon be merged again with that of the others.
+    let may_split = writes != Writes::Stopped || segments.iter().all(|shape| !shape.merging);
+    let mut singles = 0;
     (0..units.len()).find_map(|index| {
         let (first, units) = (units[index].clone(), &units[index..]);
-        if let Some(run) = choose_split_merge(segments, units, writes, limit_bytes) {
+        if may_split && let Some(run) = choose_split_merge(segments, units, writes, limit_bytes) {
             return Some(run);
         }
         // A member of a family is rewritten alone, so that it keeps to its region.
-        let singles = units.iter().take_while(|unit| unit.len() == 1).count().max(1);
+        singles = match singles {
+            0 | 1 => units.iter().take_while(|unit| unit.len() == 1).count().max(1),
+            _ => singles - 1,
+        };
         let runs = first
             .map(|start| start..start + run_length(&segments[start..][..singles], limit_bytes));
         runs.into_iter().find(|run| {
@@ -300,11 +310,6 @@ fn choose_split_merge(
     limit_bytes: u64,
 ) -> Option<Range<usize>> {
     let (is_quiet, is_surging) = (writes == Writes::Stopped, writes == Writes::Surging);
-    // Once writes have stopped nothing piles up, so it can wait. Started now, it would hold a place
-    // that a purge may need, and its output would soon be merged again with that of the others.
-    if is_quiet && segments.iter().any(|shape| shape.merging) {
-        return None;
-    }
     let shares = |run: &[Shape]| share_count(total(run, |shape| shape.merge_bytes), limit_bytes);
     let is_possible = |run: &Range<usize>| {
         let run = &segments[run.clone()];

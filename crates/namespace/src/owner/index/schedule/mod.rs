@@ -258,20 +258,20 @@ impl Schedule {
 
     fn mark_overdue(&self, facts: &Facts, plan: &mut Plan) -> Vec<Shape> {
         let Facts { now, wall_time, purging, .. } = *facts;
-        let ceiling = self.settings.purge_within;
+        let deadlines = purging.deadlines(self.settings.purge_within, wall_time);
         let time_of =
             |due: i64| now + Duration::from_millis(due.saturating_sub(wall_time).max(0) as u64);
         let mut older_rows_due = i64::MAX;
         let mark = |&(object, mut shape): &(ObjectId, Shape)| {
             // Older rows that are due as soon go first, or their tombstones would be rewritten twice.
-            let for_tombstones = purging.tombstones_due(object, ceiling, wall_time);
+            let for_tombstones = deadlines.of_tombstones(object);
             if let Some(due) =
                 for_tombstones.filter(|due| shape.tombstones > 0 && *due < older_rows_due)
             {
                 shape.overdue = plan.is_due(time_of(due), now);
             }
             if shape.hidden > 0 {
-                let due = purging.due(object, ceiling, wall_time);
+                let due = deadlines.of_rows(object);
                 shape.overdue |= plan.is_due(time_of(due), now);
                 older_rows_due = older_rows_due.min(due);
             }
