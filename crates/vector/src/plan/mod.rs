@@ -33,8 +33,9 @@ const ENOUGH_NEAREST_MATCHES: usize = 4096;
 /// a list than cluster by cluster.
 const FEW_LISTED_MATCHES: usize = 2048;
 const LISTED_ONE_IN: usize = 32;
-/// Long codes pay for a sieve sooner: from this size in all.
-const FEW_LISTED_BYTES: usize = 80 << 10;
+/// Where one row in so many matches, long codes pay for a sieve sooner: from this size in all.
+const DENSE_ONE_IN: usize = 3;
+const FEW_DENSE_BYTES: usize = 80 << 10;
 /// This bounds a list's memory.
 const MAX_LISTED_MATCHES: usize = 1 << 15;
 /// A list may be this many times as long as that, since the number of matches is an estimate.
@@ -138,13 +139,11 @@ impl Plan {
 
     fn add(&mut self, number: usize, target: &Target<'_>) -> Result<(), ReadError> {
         let directory = &target.index.directory;
-        let few = match target.index.sieve() {
-            Some(_) => {
-                FEW_LISTED_MATCHES.min(FEW_LISTED_BYTES / directory.code_shape().row_bytes())
-            }
-            None => FEW_LISTED_MATCHES,
-        };
-        let most = (directory.rows() as usize / LISTED_ONE_IN).clamp(few, MAX_LISTED_MATCHES);
+        let (rows, mut few) = (directory.rows() as usize, FEW_LISTED_MATCHES);
+        if target.index.sieve().is_some() && target.matches >= rows / DENSE_ONE_IN {
+            few = few.min(FEW_DENSE_BYTES / directory.code_shape().row_bytes());
+        }
+        let most = (rows / LISTED_ONE_IN).clamp(few, MAX_LISTED_MATCHES);
         self.listed.clear();
         self.measured.clear();
         if target.matches <= most {
