@@ -276,8 +276,10 @@ fn start_fills_of(entry: &Arc<Entry>, occasion: Occasion<'_>, chosen: Chosen) ->
     for part in Part::ALL {
         let (wanted, rank) = match chosen {
             Chosen::Listed => (Wanted::of(&holdings, part, occasion), rank(&holdings, part)),
-            // Indexing waits for a new segment, whose fill would otherwise be overtaken for ever.
-            Chosen::Only(_) => (Wanted::of(&holdings, part, occasion), 0),
+            Chosen::Only(id) => (
+                Wanted::of(&holdings, part, occasion),
+                holdings.segments.get(&id).map_or(0, rank_of_new),
+            ),
             Chosen::OnStandby => (Wanted::on_standby(&holdings, part), u64::MAX),
         };
         let is_soon = !matches!(chosen, Chosen::OnStandby)
@@ -304,6 +306,13 @@ fn start_fills_of(entry: &Arc<Entry>, occasion: Occasion<'_>, chosen: Chosen) ->
         }
     }
     fillings
+}
+
+/// Indexing waits for a new segment, whose fill would otherwise be overtaken for ever. Writes wait too if it is a
+/// flush's, so those of about that size go before the outputs of merges.
+fn rank_of_new(segment: &CachedSegment) -> u64 {
+    const RANK_BYTES: u64 = 64 << 20;
+    Part::ALL.iter().map(|it| segment.part(*it).bytes()).sum::<u64>() / RANK_BYTES
 }
 
 /// Orders fills by the misses that they end for each byte: indexes, and then the busiest rows.

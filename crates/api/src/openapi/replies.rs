@@ -72,7 +72,7 @@ fn found() -> Value {
     let answer = [
         ("rows", array(with(row, "additionalProperties", field)), "Nulls are left out."),
         ("aggregations", map(named("Value")), "In place of `rows`, with `aggregate_by`."),
-        ("aggregation_groups", array(map(named("Value"))), "With `group_by`, in order of key."),
+        ("aggregation_groups", array(map(named("Value"))), "With `group_by`, in order of key or by `order_by`."),
         ("groups_remaining", boolean(), "True if the limit has left some groups out."),
     ];
     let billing = record([
@@ -99,11 +99,23 @@ fn found() -> Value {
         ("last_included_writes", map(time()), "In its place, for each of several namespaces."),
     ];
     let reranking = ("reranking_ms", unsigned(), "Waiting for a model to rerank, if one did.");
-    let optional = stamps.into_iter().chain(models::embedding_usage()).chain([reranking]);
+    let lookups = ("like_ms", unsigned(), "Reading the rows of `like`, if it had any.");
+    let optional = stamps.into_iter().chain(models::embedding_usage()).chain([reranking, lookups]);
     let performance = object(&measures.each_ref().map(|it| it.0), measures.into_iter().chain(optional));
+    let steps = ["select", "count_words", "filter", "rank", "aggregate", "read", "compute", "fetch", "collapse"];
+    let step = record([
+        ("step", one_of(&steps), "What was done."),
+        ("query", either(&[unsigned(), null()]), "Its place in `queries`, or null if it served them all."),
+        ("runs", unsigned(), "How often it was done, in all the parts."),
+        ("rows", unsigned(), "The rows that those gave."),
+        ("ms", number(), "The time that they took."),
+        ("wait_ms", number(), "The time that they waited for the disk or the bucket."),
+    ]);
     let rest = [
+        ("profile", array(step), "If the request asked for it."),
         ("results", array(object(&[], answer.clone())), "For a multi-query, in its order."),
         ("lacking", array(string()), "Of several namespaces, any that lack a vector or text that it ranks by."),
+        ("candidates_exhausted", boolean(), "True if `limit.distinct` left a page short, and more candidates might fill it."),
         ("billing", billing, "Sizes."),
         ("performance", performance, "Times and counts."),
     ];

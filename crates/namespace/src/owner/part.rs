@@ -7,7 +7,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use freshet_model::request::QueryRequest;
-use freshet_model::{Error, Query, Schema, Selected};
+use freshet_model::{Error, Name, Query, Schema, Selected};
 use freshet_search::{Snapshot, check_text_is_indexed};
 use parking_lot::Mutex;
 
@@ -17,7 +17,7 @@ use crate::owner::tenure::Tenure;
 use crate::parts::divided::Divided;
 use crate::replica::subqueries::{fill_here, next_stage};
 use crate::replica::work::{Kept, Site};
-use crate::replica::{Freshness, Replica, bind};
+use crate::replica::{Freshness, Replica, bind, named};
 use crate::state::Live;
 use crate::task::{Found, Task};
 
@@ -26,6 +26,8 @@ pub struct Part {
     replica: Arc<Replica>,
     tenure: Weak<Tenure>,
     live: Live,
+    /// See [`QueryText::namespace`](crate::QueryText::namespace).
+    shown_name: Option<Name>,
     kept: Mutex<Kept>,
     /// Set if the namespace is spread, and so has parts of its own.
     divided: Option<Box<Divided>>,
@@ -48,6 +50,7 @@ impl Part {
             replica,
             tenure: Weak::new(),
             live,
+            shown_name: call.text.namespace.clone(),
             kept: Mutex::default(),
             divided,
             filled: OnceLock::new(),
@@ -77,6 +80,7 @@ impl Part {
         if own.size().rows == 0 {
             return Ok((Found::Nothing, 1.0));
         }
+        let request = &*named(context, request, self.shown_name.as_ref()).await?;
         let extend = |joint| own.with_schema(Arc::new(own.schema().extended_to(joint)));
         let snapshot = joint.map_or_else(|| own.clone(), extend);
         // Only the joint schema can tell that no namespace has an attribute.
@@ -90,9 +94,10 @@ impl Part {
         queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
 
         let _hold = context.holds.for_query(own);
+        let site = Site { is_profiled: request.is_profiled(), ..Site::of(&self.replica) };
         let found = match queries.iter().any(Query::has_subqueries) {
-            false => self.perform(&self.divided, snapshot, queries, task).await,
-            true => Box::pin(self.fill_and_perform(snapshot, &queries, task)).await,
+            false => self.perform(site, &self.divided, snapshot, queries, task).await,
+            true => Box::pin(self.fill_and_perform(site, snapshot, &queries, task)).await,
         };
         if matches!(found, Err(Error::Damaged(_))) {
             let tenure = self.tenure.upgrade().ok_or(Error::SnapshotLost)?;
@@ -103,12 +108,12 @@ impl Part {
 
     async fn perform(
         &self,
+        site: Site<'_>,
         divided: &Option<Box<Divided>>,
         snapshot: Snapshot,
         queries: Vec<Query>,
         task: &Task,
     ) -> Result<(Found, f64), Error> {
-        let site = Site::of(&self.replica);
         match divided {
             None => site.perform(snapshot, &self.kept, queries, task).await,
             Some(divided) => Box::pin(divided.perform(site, &snapshot, &queries, task)).await,
@@ -117,15 +122,15 @@ impl Part {
 
     async fn fill_and_perform(
         &self,
+        site: Site<'_>,
         snapshot: Snapshot,
         bound: &[Query],
         task: &Task,
     ) -> Result<(Found, f64), Error> {
-        let site = Site::of(&self.replica);
         if let Some((selected, divided)) = self.filled.get() {
             let queries =
                 next_stage(&site.context.host, selected, bound, &snapshot).await.into_queries();
-            return self.perform(divided, snapshot, queries, task).await;
+            return self.perform(site, divided, snapshot, queries, task).await;
         }
         let filled = match &self.divided {
             Some(divided) => divided.fill(site, &snapshot, bound).await?,
@@ -133,7 +138,7 @@ impl Part {
         };
         let divided = self.divided.as_ref().map(|it| it.after(filled.selected.clone()));
         let (_, divided) = self.filled.get_or_init(|| (filled.selected, divided));
-        let (found, ratio) = self.perform(divided, snapshot, filled.queries, task).await?;
+        let (found, ratio) = self.perform(site, divided, snapshot, filled.queries, task).await?;
         Ok((found, ratio.min(filled.cache_hit_ratio)))
     }
 

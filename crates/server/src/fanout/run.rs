@@ -8,8 +8,8 @@ use bytes::Bytes;
 use freshet_cluster::{Ack, Incarnation, Role, Wire};
 use freshet_governor::{Reservation, Stages};
 use freshet_host::Lane;
-use freshet_model::request::QueryRequest;
-use freshet_model::{Error, Name, QueryOutcome};
+use freshet_model::request::{NamespaceKeys, QueryRequest};
+use freshet_model::{Error, Name, Phase, QueryOutcome, Tally};
 use freshet_namespace::Task;
 use freshet_search::Seat;
 use futures::stream::FuturesUnordered;
@@ -48,7 +48,10 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Plan {
     /// The request for a first step, but for its name and that step.
     pub template: Request,
+    /// With any name for `$namespace`, since that changes nothing of how answers are merged.
     pub request: Arc<QueryRequest>,
+    /// One for each query, if any speaks of that.
+    pub namespace_keys: Option<Vec<NamespaceKeys>>,
     /// In ascending order. A part's number is its place here.
     pub names: Vec<Name>,
     /// What the reply calls each.
@@ -109,14 +112,16 @@ impl<'a> Run<'a> {
 
     /// `None` if none of the namespaces exists.
     pub async fn answer(mut self) -> Result<Option<QueryOutcome>, Setback> {
-        let Plan { request, names, shown_names, template, .. } = self.plan;
+        let Plan { request, names, shown_names, namespace_keys, template, .. } = self.plan;
         let (Router { owner, fanout_turns, .. }, width) =
             (self.router, self.width(template.body.len()));
         let turn = fanout_turns.take(&owner.host, template.tenant, width).await;
         *self.turn.get_mut() = turn.map_err(|refusal| Setback::Refused(refusal.into()))?;
+        let (shown_names, keys) = (shown_names.clone(), namespace_keys.clone());
         let merging =
-            Box::new(Merging::new(request.clone(), shown_names.clone(), self.memory.clone()));
+            Box::new(Merging::new(request.clone(), shown_names, keys, self.memory.clone()));
 
+        let began = owner.host.now();
         let first = |part| (part, Task::CountOrSearch(self.seats(part)));
         let merging = self.take_steps(merging, (0..names.len()).map(first).collect()).await?;
         if self.holders.insert(merging.holders()).is_empty() {
@@ -126,8 +131,14 @@ impl<'a> Run<'a> {
         let (merging, unsearched) =
             self.compute(merging, bytes, move |it| it.join_schemas(&body)).await?;
         let again = |part| (part, Task::CountOrSearch(self.seats(part)));
-        let merging = self.take_steps(merging, unsearched.into_iter().map(again).collect()).await?;
+        let mut merging =
+            self.take_steps(merging, unsearched.into_iter().map(again).collect()).await?;
 
+        let is_profiled = request.is_profiled();
+        if is_profiled && merging.counted_parts().next().is_some() {
+            let tally = Tally::of_run(0, owner.host.now() - began);
+            merging.profile.add((Phase::CountWords, None), tally);
+        }
         let statistics = Arc::new(merging.statistics().clone());
         let search = |part| (part, Task::Search(self.seats(part), statistics.clone()));
         let searches = merging.counted_parts().map(search).collect();
@@ -135,7 +146,14 @@ impl<'a> Run<'a> {
 
         let (merging, winners) = self.compute(merging, 0, Merging::choose).await?;
         let fetch = |(part, positions)| (part, Task::Fetch(positions, statistics.clone()));
-        let merging = self.take_steps(merging, winners.into_iter().map(fetch).collect()).await?;
+        let (began, rows) = (owner.host.now(), winners.values().flatten().map(Vec::len).sum());
+        let mut merging =
+            self.take_steps(merging, winners.into_iter().map(fetch).collect()).await?;
+        if is_profiled {
+            merging
+                .profile
+                .add((Phase::Fetch, None), Tally::of_run(rows, owner.host.now() - began));
+        }
         Ok(Some(self.compute(merging, 0, Merging::finish).await?.1))
     }
 

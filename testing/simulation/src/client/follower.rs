@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use freshet_api as api;
 use freshet_host::Host;
+use freshet_model::request::Collapsing;
 use freshet_model::{Error, Name};
 use freshet_namespace::{Call, Failure, QueryText};
 use freshet_server::Node;
@@ -72,10 +73,14 @@ async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16
         held_bytes: 0,
         ticket: None,
         presence: None,
-        text: QueryText { body: body.to_string().into(), gzipped: false, selected: None },
+        text: QueryText { body: body.to_string().into(), ..QueryText::default() },
     };
     let (status, reply) = match node.namespaces().query_follower(&call, &request).await {
-        Ok(outcome) => {
+        Ok(mut outcome) => {
+            request.finish(&mut outcome.answers).expect("nothing overflows");
+            if let Some(collapsing) = Collapsing::of(&request) {
+                outcome = collapsing.apply(outcome, host.stopwatch());
+            }
             let timing = api::Timing::default();
             (200, api::render_query(&outcome, options, timing))
         }
