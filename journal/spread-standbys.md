@@ -17,11 +17,13 @@ Only the chosen design was built.
 | When a standby is asked | When a call to the holder fails or is slow, in that same query | Marking a holder as lost, and dividing later queries otherwise. That is more state, and the queries in flight would still read the bucket |
 | Who takes over | The standby, by the old rule that a warm node is preferred. If that would overfill its memory, it goes on answering from its drive for the minute that a restart may take | |
 
+A segment of under 1 MiB gets no copy, since a replica reads it in a few requests and then has it. No real spread namespace has many such. The simulation's all are, so its random runs lift that limit.
+
 Since a [partial answer](partial-answers.md) can be merged in any order, the standbys' answers are added up and stand for the holder's. Winners are read by id, so nothing else changes.
 A layout is still only a hint. An earlier build skips the new field, never reports a copy, and so is never asked.
 
 ## Results
-In the simulation, one of four holders is killed or cut off. The first query afterwards reads nothing from the bucket, and over the next 200 only each segment's new standby does, once.
+In the simulation, one of four holders is killed or cut off. The first query afterwards reads nothing from the bucket, where it did without the copies.
 
 ## What it costs, and what is left
 - Each large segment is downloaded twice, at up to 32 MiB a second for each node. A bulk load outruns that, and is covered only afterwards.

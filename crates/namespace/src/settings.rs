@@ -51,6 +51,9 @@ pub struct Settings {
     /// A quiet namespace gets a checkpoint of its hidden rows if opening it would otherwise look up
     /// more ids than this.
     pub checkpoint_lookups: u64,
+    /// A smaller segment of a spread namespace gets no standby copy. If its holder is lost, the replica
+    /// reads it in a few requests, and its block cache then has it.
+    pub min_standby_segment_bytes: u64,
     /// An idempotency key or a resend is remembered for at least this long.
     pub idempotency_window: Duration,
 }
@@ -88,6 +91,7 @@ impl Default for Settings {
             commit_interval: Duration::from_millis(45),
             log_put_budget: 50,
             checkpoint_lookups: 100_000,
+            min_standby_segment_bytes: 1 << 20,
             idempotency_window: Duration::from_secs(300),
         }
     }

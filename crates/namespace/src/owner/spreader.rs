@@ -20,7 +20,7 @@ use crate::parts::holder::adopt;
 use crate::replica::Replica;
 use crate::spread::layout::{Layout, Placement};
 use crate::spread::messages::{CacheCall, Report};
-use crate::spread::plan::{Facts, Node, SPREAD_ABOVE, UNPLACED_LOAD, plan};
+use crate::spread::plan::{Facts, Node, SPREAD_ABOVE, UNPLACED_LOAD, choose_standbys, plan};
 
 const ROUND: Duration = Duration::from_secs(1);
 const ROUND_WHILE_MOVING: Duration = Duration::from_millis(200);
@@ -176,6 +176,8 @@ impl Rounds {
                     .for_each(|it| (it.holder, it.next, it.standby) = (None, None, None));
             } else if let Some(facts) = &facts {
                 plan(facts, &mut layout.segments);
+                let least_bytes = self.replica.context().settings.min_standby_segment_bytes;
+                choose_standbys(facts, &mut layout.segments, least_bytes);
                 if !facts.has_orphans(&layout.segments) {
                     self.last_whole = facts.now;
                 }

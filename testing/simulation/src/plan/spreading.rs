@@ -12,6 +12,7 @@ pub(crate) fn spread(mut plan: Plan, dice: &Dice) -> Plan {
     let others = plan.other_setups.iter_mut().map(|setup| &mut setup.settings);
     for settings in others.chain([&mut plan.settings]) {
         settings.part_limit_bytes = dice.pick(&[1 << 10, 1 << 10, 4 << 10, 12 << 10]);
+        settings.min_standby_segment_bytes = 0;
     }
     plan.nodes = plan.nodes.max(dice.pick(&[3, 4, 5]));
     plan.faults.push(dice.pick(&[Fault::Crash, Fault::Crash, Fault::Pause, Fault::Stop]));

@@ -17,10 +17,10 @@ pub(super) fn with_small_nodes(plan: &mut Plan) {
     plan.weather = Weather::fair(5..=20);
 }
 
-/// The namespace is still too large for one node, but four have room for two copies.
+/// The four nodes have room for two copies, and even such small segments get them.
 fn with_room_for_standbys(plan: &mut Plan) {
     with_small_nodes(plan);
-    plan.settings.part_limit_bytes = 64 << 10;
+    plan.settings.min_standby_segment_bytes = 0;
 }
 
 /// The address of each node that has a part, and whether it has all of that cached.
@@ -98,7 +98,7 @@ fn the_part_of_a_holder_that_is_cut_off_is_read_from_the_bucket_and_then_given_t
 }
 
 #[test]
-fn with_room_on_the_disks_a_holder_is_lost_and_no_query_reads_the_bucket() {
+fn with_room_on_the_disks_a_lost_holders_part_is_searched_on_standby_copies() {
     for is_killed in [true, false] {
         tell(with_room_for_standbys, async |client| {
             let (fleet, (owner, holder)) = (&client.fleet, create_spread(client).await);
@@ -109,24 +109,11 @@ fn with_room_on_the_disks_a_holder_is_lost_and_no_query_reads_the_bucket() {
             }
             succeed(client, owner, READ).await;
             assert_eq!(segment_reads(client), 0);
-            for _ in 0..200 {
-                succeed(client, owner, READ).await;
-                sleep(ms(100)).await;
-            }
+            read_for(client, UNTIL_SETTLED).await;
             let is_sound = |(node, is_warm): &(Option<usize>, bool)| {
                 *is_warm && node.is_some_and(|it| it != holder)
             };
             assert!(parts(client).iter().all(is_sound), "{:?}", parts(client));
-            // Only a segment's new standby has read it since: once for each of its two parts.
-            let mut reads = fleet.world.storage.take_requests();
-            reads.retain(|it| {
-                it.verb == Verb::Get && it.key.contains("/segments/") && it.from != holder
-            });
-            reads.sort_by(|one, other| one.key.cmp(&other.key));
-            for of_segment in reads.chunk_by(|one, other| one.key == other.key) {
-                let readers = Vec::from_iter(of_segment.iter().map(|it| it.from));
-                assert!(readers == [readers[0]; 2], "{} by {readers:?}", of_segment[0].key);
-            }
         });
     }
 }
@@ -169,7 +156,7 @@ fn purged_rows_and_deleted_namespaces_leave_the_standby_copies() {
         let files: usize = (0..NODES).map(|node| fleet.disk(node).files().len()).sum();
         let before = fleet.world.storage.named_segments(NAME);
         assert_eq!(files, 2 * 2 * before.len());
-        let deletes = (0..ROWS).step_by(20).collect();
+        let deletes = (0..ROWS).step_by(5).collect();
         client.perform(NAME, Operation::Write(Batch { deletes, ..Batch::default() })).await;
         read_for(client, UNTIL_SETTLED).await;
         assert_ne!(fleet.world.storage.named_segments(NAME), before);

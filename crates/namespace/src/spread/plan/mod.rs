@@ -16,6 +16,7 @@ use freshet_cluster::Incarnation;
 use freshet_format::ObjectId;
 use freshet_host::Instant;
 
+pub(crate) use self::standbys::choose_standbys;
 use super::layout::{Capacity, Placement};
 
 /// A namespace is spread once it would load its owner by this much, which leaves time for the moves.
@@ -140,7 +141,6 @@ pub(crate) fn plan(facts: &Facts, segments: &mut [Placement]) {
     }
     // These come last. They will replace others, and so are no reason to move anything.
     loads.place_all(segments, &built);
-    standbys::choose(facts, &loads.chosen, segments);
     for segment in segments {
         let holder = facts.place_of(segment.holder.or(Some(facts.nodes[0].id)));
         segment.state = holder.map_or(State::Cold, |holder| facts.nodes[holder].state(segment));

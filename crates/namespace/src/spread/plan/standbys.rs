@@ -41,8 +41,9 @@ impl Disks<'_> {
     }
 }
 
-/// Gives as many `segments` as it can a standby among the `chosen` nodes. Holders have been chosen already.
-pub(super) fn choose(facts: &Facts, chosen: &[usize], segments: &mut [Placement]) {
+/// Gives a standby to as many as it can of the `segments` that have `least_bytes`, once they are [planned](super::plan).
+pub(crate) fn choose_standbys(facts: &Facts, segments: &mut [Placement], least_bytes: u64) {
+    let chosen = facts.choose_nodes(segments);
     let mut disks = Disks { facts, bytes: vec![0; facts.nodes.len()], covered: BTreeMap::new() };
     for segment in segments.iter().filter(|it| it.is_published) {
         // Each replica has the small ones, and the owner is one.
@@ -62,10 +63,12 @@ pub(super) fn choose(facts: &Facts, chosen: &[usize], segments: &mut [Placement]
         }
     }
     // One that is moving gets its standby once it has arrived.
-    for segment in lacking.into_iter().filter(|it| it.next.is_none()) {
+    for segment in
+        lacking.into_iter().filter(|it| it.next.is_none() && it.info.bytes >= least_bytes)
+    {
         let is_cold = |node: usize| facts.nodes[node].state(segment) == State::Cold;
         // Nothing is downloaded for a namespace that nobody searches.
-        let mut fit = chosen.to_vec();
+        let mut fit = chosen.clone();
         fit.retain(|&node| {
             is_fit(node, segment)
                 && disks.has_room(node, segment, ADMITTED_SHARE)

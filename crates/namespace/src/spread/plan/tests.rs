@@ -60,11 +60,12 @@ fn bytes_on(token: u64, segments: &[Placement]) -> u64 {
 /// The same, with the standbys' copies on their disks.
 fn settle_with_standbys(facts: &mut Facts, segments: &mut [Placement]) {
     settle(facts, segments);
+    choose_standbys(facts, segments, 0);
     for (segment, (standby, _)) in segments.iter().filter_map(|it| Some((it, it.standby?))) {
         let node = facts.place_of(Some(standby)).unwrap();
         facts.nodes[node].cached.insert(segment.info.contents, State::Disk);
     }
-    plan(facts, segments);
+    choose_standbys(facts, segments, 0);
 }
 
 #[test]
@@ -88,7 +89,7 @@ fn standby_copies_fill_no_disk_and_are_not_made_of_an_idle_namespace() {
     {
         let (mut facts, mut segments) =
             (Facts { is_in_use, ..facts(4) }, segments(vec![500; count]));
-        settle(&mut facts, &mut segments);
+        settle_with_standbys(&mut facts, &mut segments);
         let with_standby = segments.iter().filter(|it| it.standby.is_some()).count();
         assert!(
             (expected.max(1) - 1..=expected).contains(&with_standby),
