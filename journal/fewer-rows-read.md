@@ -17,7 +17,18 @@ other segments ran at the same time on one core, and agree to about 5%. Counts a
 | *law* | 200,000, 40,000, 8,000 and 2,000 from `benchmarks/legal_rows.py`, with all four kinds of query |
 
 ## Results
-RESULTS
+The builds before and after ran at the same time on one core. They drifted apart as they ran, so **trust the counts,** and take the times only for a direction. Each time is the change in one run, of two.
+
+| | Reads from disk | GETs for rows | MB when cold | Time in memory | Time from disk |
+|---|--:|--:|--:|--:|--:|
+| *generated* | 33.2 → 27.4 | 29.5 → 25.7 | 39.3 → 34.7 | -4%, -35% | -9%, -17% |
+| *768* | 26.4 → 23.6 | 21.0 → 19.3 | 13.7 → 13.2 | 0, +2% | -3%, -8% |
+| *384* | 46.5 → 40.0 | 87.9 → 76.6 | 32.9 → 29.6 | -3%, -2% | -11%, -6% |
+| *small* | 86.8 → 33.2 | 10.8 → 13.7 | 6.5 → 5.5 | -45%, -47% | -57%, -60% |
+| A million rows like *law*'s in one segment, under 100, 10 and 1%, run once | 57 → 45 | | 286 → 253 | +5% | +1% |
+
+The *mix* took 252 and 250 µs, and measured 62.5 and 52.5 rows. Cold searches took no more rounds in the mean. *Small* makes more GETs, for fewer bytes: its rows had been so many that they joined into long ranges.
+No whole node was timed afterwards, nor 4 million rows, nor Qdrant.
 
 ## Where the time was
 In a node under `matters`, the vector crate was only 26% of the CPU. The kernel was 30%, and finding, copying and verifying records about a tenth. So reads came first.
