@@ -44,7 +44,8 @@ For a near row on real text, that part is about seven eighths. So what we called
 This spends slack that the promise never counted on. It is not free: the mix's recall went from 0.9998 to 0.9994, and on 16 hard sets the lowest was 0.993, warm or cold. Those were noise, near copies, boilerplate,
 large means and unequal groups, of up to 60,000 rows, at top 1 and 10.
 
-Pages and small exact searches keep the old margins. So does a row nearer than half its residual's length, for which a few percent of that length are too much.
+Pages, small exact searches and targets from 0.98 keep the old margins. Those targets did not at first, and a test that compares one warm and one cold answer at 0.99 then lost its ninth row when cold.
+The old margins also hold for a row nearer than half its residual's length, for which a few percent of that length are too much.
 
 ## Each change by itself
 | Change | Gain | Kept |

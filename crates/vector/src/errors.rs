@@ -64,8 +64,8 @@ impl Errors {
             typical.max(if leeway == Leeway::Certain { WORST_SHARE * worst } else { 0.0 });
         let reach = index.directory.reach(deviations);
         let root = (index.directory.code_shape().dimensions() as f32).sqrt();
-        // A search that counts as exact keeps the wider margins.
-        let product = width.mean_product().filter(|_| leeway < Leeway::Ample);
+        // The highest targets, and searches that count as exact, keep the wider margins.
+        let product = width.mean_product().filter(|_| leeway < Leeway::Wide);
         Self {
             unit_length: product.map(|it| it * root),
             of_code: reach * typical,
