@@ -18,6 +18,7 @@ other segments ran at the same time on one core, and agree to about 5%. Counts a
 
 ## Results
 The builds before and after ran at the same time on one core. They drifted apart as they ran, so **trust the counts,** and take the times only for a direction. Each time is the change in one run, of two.
+This table and the hard sets also had the larger clusters, which were then taken out. Without them reads are 1 to 4% fewer, and times up to 8% longer.
 
 | | Reads from disk | GETs for rows | MB when cold | Time in memory | Time from disk |
 |---|--:|--:|--:|--:|--:|
@@ -44,7 +45,7 @@ For a near row on real text, that part is about seven eighths. So what we called
 This spends slack that the promise never counted on. It is not free: the mix's recall went from 0.9998 to 0.9994, and on 16 hard sets the lowest was 0.993, warm or cold. Those were noise, near copies, boilerplate,
 large means and unequal groups, of up to 60,000 rows, at top 1 and 10.
 
-Pages, small exact searches and targets from 0.98 keep the old margins. Those targets did not at first, and a test that compares one warm and one cold answer at 0.99 then lost its ninth row when cold.
+Pages, small exact searches and targets from 0.98 keep the old margins.
 The old margins also hold for a row nearer than half its residual's length, for which a few percent of that length are too much.
 
 ## Each change by itself
@@ -55,7 +56,7 @@ The old margins also hold for a row nearer than half its residual's length, for 
 | Two bits for long vectors in segments of up to 4,096 rows. They had one and no refinements, and their searches often allow six deviations | *mix-768* measures 28 rows for 46, and *small* reads 33 for 87 | yes |
 | A sieve for those segments, used where a third of the rows match | 12% without a filter, and 2 to 4% in the mean | yes |
 | The same wherever 800 rows match | No further gain, and a loss of 18 to 30% under two correlated filters | no |
-| Clusters twice as large for long vectors | Half the centroids; *generated* 8%, *law* 5%, and 1 to 3% from disk. Reads rise by 1 to 4% | yes |
+| [Clusters twice as large](prototypes/larger-clusters.patch) for long vectors | Half the centroids; *generated* 8%, *law* 5%, and 1 to 3% from disk. Reads rise by 1 to 4% | no: see below |
 | Three times as large | No more | no |
 | Ranking up to 64 matches by their codes, with a page's margins | In memory, one row fewer in the mean and no time. A test reads under half of 60 matches | where rows are not in memory |
 | More caution in radii from estimates | Second passes had risen from 0.2 to 0.8% of the searches from disk, and are back | yes |
@@ -63,6 +64,9 @@ The old margins also hold for a row nearer than half its residual's length, for 
 | Dearer codes in the sieve's schedule; fewer first clusters; listing one row in 64 | none | no |
 | Prefetching the look-ups of refinements; larger batches and steps; measuring early sooner or later | none | no |
 | A more cautious first wave from disk | 0.13 fewer rounds for 0.9 more reads, which is even | no |
+
+**The larger clusters lost a row in a test** that compares a warm and a cold answer: the cold search missed its ninth. That may be a code's ordinary bad luck in a new layout, but it was not shown to be.
+We first blamed the narrower margins, and gave the highest targets their old ones back. The row stayed lost. So the clusters are as they were, and the patch applies to the commit that adds it.
 
 ## What was not built, and why
 - **Sifting more deeply.** Half of the signs of real text are read at 96 planes or more, where lines leave 20 to 100 rows. By arithmetic, 256 weighted planes would spare 104 lines of codes for 128 of signs.

@@ -34,13 +34,15 @@ const SIEVE_ROWS: RangeInclusive<usize> = LINE_ROWS..=SMALL_SEGMENT_ROWS as usiz
 const MIN_SIEVE_DIMENSIONS: usize = 33;
 
 /// The rows to aim for in each cluster. Every search pays for every centroid, and a smaller cluster only
-/// makes its rows' codes a little better (journal/fewer-rows-read.md).
+/// makes its rows' codes a little better. That matters most for codes of one bit, which send the most rows
+/// on to be read in full (journal/cheaper-search.md).
 fn cluster_rows(rows: usize, dimensions: usize) -> usize {
     if dimensions <= 256 {
         // Such centroids cost little.
         return (rows.isqrt() / 2).clamp(64, 256).max(rows.isqrt() / 4).min(1024);
     }
-    (rows.isqrt() / 2).max(rows / 512).clamp(64, 2048)
+    let root = rows.isqrt() / if code_width(rows, dimensions) == Width::One { 4 } else { 2 };
+    root.max(rows / 1024).clamp(64, 2048)
 }
 
 /// Scanning is bound by memory, so codes are as short as will keep the shortlist to a few times the
