@@ -33,6 +33,9 @@ const ENOUGH_NEAREST_MATCHES: usize = 4096;
 /// a list than cluster by cluster.
 const FEW_LISTED_MATCHES: usize = 2048;
 const LISTED_ONE_IN: usize = 32;
+/// Where one row in so many matches, long codes pay for a sieve sooner: from this size in all.
+const DENSE_ONE_IN: usize = 3;
+const FEW_DENSE_BYTES: usize = 80 << 10;
 /// This bounds a list's memory.
 const MAX_LISTED_MATCHES: usize = 1 << 15;
 /// A list may be this many times as long as that, since the number of matches is an estimate.
@@ -135,8 +138,12 @@ impl Plan {
     }
 
     fn add(&mut self, number: usize, target: &Target<'_>) -> Result<(), ReadError> {
-        let most = (target.index.directory.rows() as usize / LISTED_ONE_IN)
-            .clamp(FEW_LISTED_MATCHES, MAX_LISTED_MATCHES);
+        let directory = &target.index.directory;
+        let (rows, mut few) = (directory.rows() as usize, FEW_LISTED_MATCHES);
+        if target.index.sieve().is_some() && target.matches >= rows / DENSE_ONE_IN {
+            few = few.min(FEW_DENSE_BYTES / directory.code_shape().row_bytes());
+        }
+        let most = (rows / LISTED_ONE_IN).clamp(few, MAX_LISTED_MATCHES);
         self.listed.clear();
         self.measured.clear();
         if target.matches <= most {

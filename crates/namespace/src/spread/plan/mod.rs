@@ -4,6 +4,7 @@
 //! One without a holder goes to a node that has it cached already, or else to the emptiest. A node's
 //! *load* is the share of its [capacity](Capacity) that its segments take.
 
+mod standbys;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +16,7 @@ use freshet_cluster::Incarnation;
 use freshet_format::ObjectId;
 use freshet_host::Instant;
 
+pub(crate) use self::standbys::choose_standbys;
 use super::layout::{Capacity, Placement};
 
 /// A namespace is spread once it would load its owner by this much, which leaves time for the moves.
@@ -205,8 +207,10 @@ impl Loads<'_> {
         let Some(best) = best else { return };
         // A cache that overflows drops all of the namespace's rows. A node that is only restarting
         // would then have cost far more than its own part.
+        // A standby answers for it meanwhile, from room that is spare.
+        let is_standby = segment.standby.is_some_and(|(node, _)| node == nodes[best].id);
         let overfills = self.with(best, segment) > self.by_node.iter().copied().fold(1.0, f64::max)
-            && nodes[best].state(segment) == State::Cold;
+            && (nodes[best].state(segment) == State::Cold || is_standby);
         if segment.holder.is_none() || !overfills || self.facts.may_overfill {
             self.assign(best, segment);
         }
