@@ -37,6 +37,8 @@ So the lack of pruning costs four times BM25's time at 100,000 rows, and the tim
 
 That is about 70 microseconds a row, on one thread.
 
+With the caches emptied and a bucket that takes 100 ms, 40 keys on 20,000 rows took 439-478 ms, or four rounds. A small multi-vector took 154-198 ms. All six answers were those of brute force.
+
 ## Checks
 
 `test_sparse_and_multi.py` compares both with brute force through upserts, patches and deletes, in the tail and in segments, with the index turned on late. Sparse scores must be equal to the last bit. The seeds' rows with metadata have both types, and search the sparse one.
