@@ -16,7 +16,7 @@ pub fn status(error: &Error) -> u16 {
         Error::Invalid(_) | Error::NeedsModels(_) | Error::Unembedded(_) => 400,
         Error::OverQuota(_) | Error::Forbidden(_) => 403,
         Error::NotFound(_) => 404,
-        Error::Indexing(_) | Error::NameInUse(_) | Error::ConditionFailed => 409,
+        Error::Indexing(_) | Error::NameInUse(_) | Error::ConditionFailed | Error::Load(_) => 409,
         Error::TooLarge(_) => 413,
         Error::WrongShape(_) | Error::KeyReused => 422,
         Error::KeyRefused(_) => 424,

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use freshet_governor::hold;
 use freshet_model::request::limits::{MAX_PATTERNS, MAX_QUERY_BYTES, RESIDENT_PER_QUERY_BYTE};
-use freshet_model::request::{ByFilter, Expression, Operand, Operations, Table, WriteRequest};
+use freshet_model::request::{
+    ByFilter, Expression, LoadStep, Operand, Operations, Table, WriteRequest,
+};
 use freshet_model::text::Pattern;
 use freshet_model::{CopyKind, CopyRequest, Error, Metric, refuse};
 use serde::Deserialize;
@@ -15,6 +17,7 @@ use crate::copy::{parse_bare_source, parse_source, says_nothing};
 use crate::encryption::{EncryptionBody, parse_encryption};
 use crate::filter::parse_filter;
 use crate::json::{Members, Object, parse_body};
+use crate::load::LoadBody;
 use crate::rows::{Columns, Ids, Patch, Rows};
 use crate::schema::{DistanceMetric, SchemaBody, declarations};
 
@@ -31,6 +34,8 @@ pub enum Write {
     Batch(Arc<WriteRequest>),
     /// A copy or a branch of another namespace.
     Copy(CopyRequest),
+    /// A step of a bulk load.
+    Load(LoadStep),
 }
 
 #[derive(Deserialize)]
@@ -64,6 +69,7 @@ struct WriteBody<'a> {
     read_only: Option<bool>,
     encryption: Option<Object<EncryptionBody>>,
     sharding: Option<Object<Sharding>>,
+    load: Option<Object<LoadBody>>,
 }
 
 #[derive(Deserialize)]
@@ -116,8 +122,16 @@ pub fn parse_write(body: &[u8]) -> Result<Write, Error> {
     if read_only.is_some() {
         refuse!("only a copy or a branch takes `read_only`: to set it, PATCH the metadata");
     }
-    let operations = Operations { shards, encryption, ..write.into_operations()? };
-    Ok(Write::Batch(Arc::new(WriteRequest::new(operations)?)))
+    let load = write.load.take();
+    let batch = || WriteRequest::new(Operations { shards, encryption, ..write.into_operations()? });
+    match load {
+        None => Ok(Write::Batch(Arc::new(batch()?))),
+        Some(Object(load)) if load.has_rows() => load.into_step(Some(batch()?)).map(Write::Load),
+        Some(Object(load)) => {
+            check_alone(body, "load", &[])?;
+            load.into_step(None).map(Write::Load)
+        }
+    }
 }
 
 /// Parses a request to start a copy in the background. The SDKs send the body of a write, while turbopuffer's

@@ -6,6 +6,7 @@ use std::time::Duration;
 use freshet_governor::Refusal;
 
 use crate::VectorAttribute;
+use crate::request::LoadRefusal;
 
 /// What a write needs of one model.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +49,9 @@ pub enum Error {
         "the `write_condition` does not hold: a row matches its `none_match`, so nothing was written"
     )]
     ConditionFailed,
+    /// A bulk load cannot begin or go on.
+    #[error(transparent)]
+    Load(#[from] LoadRefusal),
     /// The API key has reached a limit on what it may store.
     #[error("{0}")]
     OverQuota(String),

@@ -54,6 +54,7 @@ pub use owner::ending::Ending;
 pub use owner::fence::AskSuccessor;
 pub use owner::fence::floor_keeper::FirstFloor;
 pub use owner::leaving::Leaving;
+pub use owner::load::Loads;
 pub use owner::part::Part;
 pub use owner::renewals::MAX_READER_SILENCE;
 pub use owner::tenure::Tenure;

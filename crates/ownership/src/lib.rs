@@ -17,6 +17,7 @@ mod cleanup;
 mod controller;
 mod copy;
 mod follower_rpc;
+mod load;
 mod namespaces;
 mod overview;
 mod peer;

@@ -70,9 +70,9 @@ pub struct Status {
 /// The namespaces that this node owns. Cheap to clone.
 #[derive(Clone)]
 pub struct Namespaces {
-    registry: Arc<Registry>,
+    pub(crate) registry: Arc<Registry>,
     sweeper: Arc<Sweeper>,
-    local_indexer: Indexer,
+    pub(crate) local_indexer: Indexer,
 }
 
 impl Namespaces {
@@ -577,14 +577,18 @@ impl Namespaces {
         controller::drain(&self.registry).await;
     }
 
-    async fn open(&self, call: &Call) -> Result<Arc<Owned>, Failure> {
+    pub(crate) async fn open(&self, call: &Call) -> Result<Arc<Owned>, Failure> {
         if self.registry.serving(&call.name).is_none() {
             self.registry.context.cluster.check_no_outage()?;
         }
         self.registry.open(&call.name, Intent::existing(call.may_claim), call.deadline).await
     }
 
-    async fn open_to_change(&self, call: &Call, identity: Identity) -> Result<Arc<Owned>, Failure> {
+    pub(crate) async fn open_to_change(
+        &self,
+        call: &Call,
+        identity: Identity,
+    ) -> Result<Arc<Owned>, Failure> {
         let intent = Intent::to_change(call.may_claim, Creation::Never, identity);
         self.registry.open(&call.name, intent, call.deadline).await
     }

@@ -184,6 +184,12 @@ impl Details {
             Some(if outcome.is_repeat { 0 } else { outcome.logical_bytes });
     }
 
+    /// For the commit of a bulk load.
+    pub(crate) fn note_load(&mut self, outcome: &WriteOutcome) {
+        self.removes = outcome.deleted.is_some();
+        self.note_outcome(outcome);
+    }
+
     fn list_ids<'a>(&mut self, mut ids: impl Iterator<Item = api::RowId<'a>>) {
         self.ids = Some(api::render_ids(ids.by_ref().take(MAX_IDS)).into());
         self.ids_omitted = Some(ids.count()).filter(|count| *count > 0);

@@ -161,6 +161,7 @@ impl From<Error> for Reply {
                     | Error::BodyLost
                     | Error::NameInUse(_)
                     | Error::ConditionFailed
+                    | Error::Load(_)
                     | Error::CopyFailed(_)
             ),
             resend: match error {

@@ -18,6 +18,7 @@ pub mod paths;
 pub mod position;
 pub mod receipts;
 pub mod retention;
+pub mod staged;
 #[cfg(test)]
 mod stored_tests;
 pub mod unloaded_log;

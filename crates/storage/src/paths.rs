@@ -203,6 +203,8 @@ pub enum Part {
     Receipts(ObjectId),
     /// The hidden rows of some segments.
     Checkpoint(ObjectId),
+    /// Rows of a bulk load that wait for an indexer.
+    Staged(ObjectId),
 }
 
 impl Part {
@@ -210,7 +212,9 @@ impl Part {
     pub fn epoch(self) -> Epoch {
         match self {
             Self::Log(position) => position.epoch,
-            Self::Segment(id) | Self::Receipts(id) | Self::Checkpoint(id) => Epoch::of(id),
+            Self::Segment(id) | Self::Receipts(id) | Self::Checkpoint(id) | Self::Staged(id) => {
+                Epoch::of(id)
+            }
         }
     }
 
@@ -222,6 +226,7 @@ impl Part {
             Self::Segment(id) => format!("{prefix}segments/{}", file_name(id)),
             Self::Receipts(id) => format!("{prefix}receipts/{}", file_name(id)),
             Self::Checkpoint(id) => format!("{prefix}checkpoints/{}", file_name(id)),
+            Self::Staged(id) => format!("{prefix}staged/{}", file_name(id)),
         }
     }
 
@@ -240,6 +245,7 @@ impl Part {
             ("segments", file) => parse_file_name(file).map(Self::Segment),
             ("receipts", file) => parse_file_name(file).map(Self::Receipts),
             ("checkpoints", file) => parse_file_name(file).map(Self::Checkpoint),
+            ("staged", file) => parse_file_name(file).map(Self::Staged),
             _ => None,
         };
         part.filter(|part| part.key(name) == key)

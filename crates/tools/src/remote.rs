@@ -212,6 +212,11 @@ impl Remote {
         Ok(reply)
     }
 
+    /// The same cluster, for a request that is worth only one try.
+    pub fn impatient(&self) -> Self {
+        Self { patience: Duration::ZERO, ..self.clone() }
+    }
+
     /// How many times a request had to be sent again.
     pub fn resends(&self) -> u64 {
         self.resends.load(Relaxed)
@@ -336,7 +341,7 @@ impl Life {
 }
 
 /// Null if the body is not JSON.
-fn json_of(reply: &Reply) -> Value {
+pub(crate) fn json_of(reply: &Reply) -> Value {
     serde_json::from_slice(&reply.body).unwrap_or_default()
 }
 

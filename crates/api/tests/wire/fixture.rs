@@ -38,7 +38,7 @@ impl Namespace {
     pub fn bind(&self, body: impl AsRef<[u8]>) -> Result<Option<Batch>, Error> {
         match parse_write(body.as_ref())? {
             Write::Batch(request) => request.bind(&Name::new("test")?, self.schema.as_ref()),
-            Write::Copy(_) => Ok(None),
+            Write::Copy(_) | Write::Load(_) => Ok(None),
         }
     }
 

@@ -17,6 +17,7 @@ mod joint;
 mod json;
 pub mod limits;
 mod literal;
+mod load;
 mod new_attribute;
 mod overflow;
 mod pattern;
@@ -39,6 +40,7 @@ pub use embedding::{EMBED, EmbedTarget, Supplied, VectorSource};
 pub use expression::{Expression, Operand, SelectRequest};
 pub use joint::JointSchema;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
+pub use load::{LoadId, LoadPart, LoadRefusal, LoadStatus, LoadStep, LoadTerms};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
     Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,

@@ -122,6 +122,12 @@ impl WriteRequest {
         upserts.iter().chain(patches).any(|table| table.rows() > 0) || patch_by_filter.is_some()
     }
 
+    /// Whether all that it does is to upsert rows and add to the schema, whatever is there.
+    pub fn only_upserts(&self) -> bool {
+        let Operations { deletes, return_affected_ids, .. } = &self.0;
+        !self.reads_rows() && !self.removes() && deletes.is_none() && !return_affected_ids
+    }
+
     /// Whether it asks for a customer's key.
     pub fn names_a_key(&self) -> bool {
         matches!(self.0.encryption, Some(Some(_)))

@@ -17,6 +17,7 @@ pub(crate) mod index;
 mod inherited_keys;
 pub(crate) mod leaving;
 mod live_keys;
+pub(crate) mod load;
 mod overdue;
 pub(crate) mod part;
 pub(crate) mod purge;
@@ -35,7 +36,7 @@ use freshet_cluster::Incarnation;
 use freshet_format::ObjectId;
 use freshet_governor::Tenant;
 use freshet_host::Instant;
-use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
+use freshet_model::request::{LoadId, QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
     CopyRequest, Error, Metadata, MetadataUpdate, Overview, Pinning, PinningStatus, PurgeChange,
     PurgeStatus, QueryOutcome, Recall, Schema, Size, WriteOutcome,
@@ -63,6 +64,7 @@ use crate::owner::fence::floor_keeper::FirstFloor;
 use crate::owner::head_change::{HeadChange, change_head, record_creation};
 use crate::owner::index::PublisherHandle;
 use crate::owner::leaving::Leaving;
+use crate::owner::load::Loads;
 use crate::owner::tenure::Tenure;
 use crate::owner::write::{FirstBinding, Writer};
 use crate::receipts::descriptions::described;
@@ -80,6 +82,7 @@ pub struct Owner {
     collector: Arc<Collector>,
     outgoing_copies: Arc<OutgoingCopies>,
     borrower: Arc<Borrower>,
+    loads: Loads,
 }
 
 impl Owner {
@@ -103,7 +106,8 @@ impl Owner {
         if !state.documents.borrowed_segments().is_empty() {
             borrower.start();
         }
-        Self { replica, tenure, writer, publisher, collector, outgoing_copies, borrower }
+        let loads = Loads::new(tenure.clone(), collector.clone());
+        Self { replica, tenure, writer, publisher, collector, outgoing_copies, borrower, loads }
     }
 
     /// Call it if the replica was a follower's, so that no replay has looked at the keys of its tail.
@@ -265,6 +269,9 @@ impl Owner {
         change: PurgeChange,
     ) -> Result<PurgeStatus, Failure> {
         purge::check_change(change, &self.tenure.context.settings)?;
+        if change == PurgeChange::Now {
+            self.loads.cancel();
+        }
         let can_never_finish = purge::can_never_finish(&self.tenure).await?;
         let status = match described(&self.writer.change_purging(call, identity, change).await?) {
             Some(status) => status,
@@ -344,7 +351,23 @@ impl Owner {
 
     /// Deletes the namespace.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
+        self.loads.cancel();
         self.writer.delete(call, identity).await
+    }
+
+    /// The bulk loads that it is receiving.
+    pub fn loads(&self) -> &Loads {
+        &self.loads
+    }
+
+    /// Swaps in a load that is ready, unless the namespace has changed since that began.
+    pub async fn commit_load(
+        &self,
+        call: &Call,
+        id: LoadId,
+        identity: Identity,
+    ) -> Result<WriteOutcome, Failure> {
+        self.loads.commit(&self.writer, call, (id, identity)).await
     }
 
     /// Records a copy, and describes a snapshot for it.

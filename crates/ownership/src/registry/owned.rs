@@ -148,7 +148,8 @@ impl Owned {
         let mut record = self.record.lock();
         record.add(activity, now);
         let collect_within = self.owner.replica().context().settings.collect_within();
-        record.is_receiving_copy = self.incoming_copy.expire_or_is_under_way(now, collect_within);
+        record.is_receiving_copy = self.incoming_copy.expire_or_is_under_way(now, collect_within)
+            | self.owner.loads().expire_or_are_under_way(now);
         if record.is_receiving_copy {
             record.last_used = Some(now);
         }
@@ -183,7 +184,7 @@ impl Record {
         Some(now - self.last_used? >= period)
     }
 
-    /// Whether a change of owner would make a sweep's visit or a copy start again.
+    /// Whether a change of owner would make a sweep's visit, a copy or a bulk load start again.
     pub fn would_lose_work(&self) -> bool {
         self.visits > 0 || self.is_receiving_copy
     }

@@ -108,7 +108,7 @@ impl<'a> Embedder<'a> {
         Err(Failure::Lasting(error))
     }
 
-    async fn supply(
+    pub async fn supply(
         &mut self,
         request: &mut Arc<WriteRequest>,
         wanted: &[Wanted],

@@ -3,6 +3,7 @@
 mod embedding;
 mod held;
 pub(crate) mod holder;
+mod load;
 mod part;
 mod pins;
 pub(crate) mod running;

@@ -41,6 +41,9 @@ impl Owner {
         let payer = self.records.payer(work.request);
         facts.is_charged = payer.is_some();
         let call = &Call { held_bytes: parsed.request_bytes(), payer, ..work.call.clone() };
+        if let api::Write::Load(step) = write {
+            return apart(|| self.load((work, call), step, facts)).await;
+        }
         let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
         let refusal =
             if is_forbidden { Some(forbidden()) } else { self.check_quotas(work, &write).await? };
@@ -58,6 +61,7 @@ impl Owner {
             (refusal, api::Write::Copy(copy)) => {
                 apart(|| namespaces.copy(call, &copy, identity, refusal)).await?
             }
+            (_, api::Write::Load(_)) => unreachable!("it has been answered above"),
             // It may be an earlier attempt at this very write that reached the limit.
             (Some(refusal), _) => apart(|| namespaces.refuse(call, identity, refusal)).await?,
             (None, api::Write::Batch(batch)) => {
@@ -111,6 +115,7 @@ impl Owner {
                     return Err(may_not_delete());
                 }
             }
+            api::Write::Load(_) => {}
             api::Write::Copy(copy) => {
                 request.resolve_source(copy);
                 copy.may_drop = request.may_delete();
@@ -247,14 +252,29 @@ impl Owner {
         work: &Work<'_>,
         write: &api::Write,
     ) -> Result<Option<Error>, Failure> {
-        let (may_add, creates) = match write {
+        let effects = match write {
             api::Write::Batch(batch) => (batch.may_add(), batch.creates()),
-            api::Write::Copy(_) => (true, true),
+            api::Write::Copy(_) | api::Write::Load(_) => (true, true),
         };
-        if may_add && self.namespaces.context().bucket.is_nearly_full() {
-            let reason = "the server's drive is nearly full: make room, or delete a namespace";
-            let retry_after = RETRY_WHEN_FULL_AFTER;
-            return Ok(Some(Error::Overloaded { reason: reason.into(), retry_after }));
+        self.check_limits(work, effects).await
+    }
+
+    /// The refusal of anything that adds rows, if the store has no room.
+    pub(super) fn check_drive(&self) -> Option<Error> {
+        self.namespaces.context().bucket.is_nearly_full().then(|| Error::Overloaded {
+            reason: "the server's drive is nearly full: make room, or delete a namespace".into(),
+            retry_after: RETRY_WHEN_FULL_AFTER,
+        })
+    }
+
+    /// As [`Self::check_quotas`], for a request that may add to its namespace, or would create it.
+    pub(super) async fn check_limits(
+        &self,
+        work: &Work<'_>,
+        (may_add, creates): (bool, bool),
+    ) -> Result<Option<Error>, Failure> {
+        if may_add && let Some(refusal) = self.check_drive() {
+            return Ok(Some(refusal));
         }
         let Some(grant) = &work.request.grant else { return Ok(None) };
         let Quotas { max_namespaces, max_namespace_bytes, .. } = grant.quotas;

@@ -29,6 +29,7 @@ impl Head {
             Part::Segment(id) => self.segments().iter().any(|segment| segment.object == id),
             Part::Receipts(id) => self.names_receipts(id),
             Part::Checkpoint(id) => self.checkpoint.as_ref().is_some_and(|it| it.object == id),
+            Part::Staged(_) => false,
         }
     }
 
@@ -50,7 +51,7 @@ impl Head {
             _ if self.restore_points.keeps(part) => false,
             // Earlier epochs are sealed, so what the owner did not replay lies beyond a seal.
             Part::Log(position) => position.epoch < work.epoch && !work.tail.contains(&position),
-            Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) => {
+            Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) | Part::Staged(id) => {
                 Epoch::of(id) == work.epoch && !(work.may_publish)(id) && !self.needs(part)
             }
         }

@@ -111,6 +111,13 @@ pub enum Inputs {
     /// Adjacent segments to merge. Rows hidden by committed writes are hidden for good, so the
     /// merge can leave them out.
     Segments(Vec<(SegmentInfo, Hidden)>),
+    /// The staged parts of a bulk load, in order. They are built like entries, but wait like a merge.
+    Staged {
+        /// Their names.
+        parts: Vec<ObjectId>,
+        /// Their size, as the backlog would count it.
+        bytes: u64,
+    },
 }
 
 /// What was done, or why the job failed.
@@ -238,6 +245,13 @@ impl Work {
         self
     }
 
+    /// Building staged `parts`, which have so many `bytes` and [`text_bytes`](freshet_search::text_bytes).
+    pub fn load(schema: Arc<Schema>, parts: Vec<ObjectId>, bytes: u64, text_bytes: u64) -> Self {
+        let memory_bytes = bytes.saturating_mul(FOLD_MEMORY_PER_INPUT_BYTE);
+        let fold = Self::fold(schema, std::iter::empty(), false);
+        Self { inputs: Inputs::Staged { parts, bytes }, memory_bytes, ..fold }.with_text(text_bytes)
+    }
+
     /// Merging one `share` of some segments.
     pub fn merge(schema: Arc<Schema>, share: Share, keep_tombstones: bool) -> Self {
         let Share { inputs, memory_bytes } = share;
@@ -263,7 +277,7 @@ impl Work {
     /// The segments that a merge replaces. A fold has none.
     pub fn merged_objects(&self) -> Vec<ObjectId> {
         match &self.inputs {
-            Inputs::Log { .. } => Vec::new(),
+            Inputs::Log { .. } | Inputs::Staged { .. } => Vec::new(),
             Inputs::Segments(segments) => segments.iter().map(|(info, _)| info.object).collect(),
         }
     }
@@ -273,7 +287,7 @@ impl Work {
         let wait = match self.inputs {
             Inputs::Log { .. } => Duration::ZERO,
             Inputs::Segments(_) if self.is_urgent => URGENT_MERGE_WAIT,
-            Inputs::Segments(_) => MERGE_WAIT,
+            Inputs::Segments(_) | Inputs::Staged { .. } => MERGE_WAIT,
         };
         time_limit(self.memory_bytes, self.timeout_factor) + wait
     }
@@ -283,6 +297,7 @@ impl Work {
         match self.inputs {
             Inputs::Log { .. } => "fold",
             Inputs::Segments(_) => "merge",
+            Inputs::Staged { .. } => "load",
         }
     }
 }

@@ -34,6 +34,7 @@ use crate::log::read_entries;
 use crate::paths::{self, Part};
 use crate::position::Epoch;
 use crate::retention::marker::{last_time_to_put, put_marker, put_while_watched};
+use crate::staged::read_staged;
 
 /// Memory is shared out in units of this, and every job takes at least one.
 const MEMORY_UNIT_BYTES: u64 = 1 << 20;
@@ -116,7 +117,7 @@ fn units(work: &Work) -> u64 {
 
 /// What a fold takes without its text indexes.
 fn bytes_for_rows(work: &Work) -> u64 {
-    let Inputs::Log { bytes, .. } = work.inputs else { return 0 };
+    let (Inputs::Log { bytes, .. } | Inputs::Staged { bytes, .. }) = work.inputs else { return 0 };
     bytes.saturating_mul(FOLD_MEMORY_PER_INPUT_BYTE)
 }
 
@@ -212,7 +213,7 @@ impl Indexer {
             Inputs::Log { .. } if self.is_large_fold(work) => 2,
             Inputs::Log { .. } => 0,
             Inputs::Segments(_) if is_small => 1,
-            Inputs::Segments(_) => 2,
+            Inputs::Segments(_) | Inputs::Staged { .. } => 2,
         }]
     }
 
@@ -251,7 +252,7 @@ impl Indexer {
         let lane = if self.is_large_fold(work) { Lane::Write } else { self.class_of(work).lane };
         let reserve = async { Ok::<_, Error>(self.reserve(source, work).await) };
         let infos = match &work.inputs {
-            Inputs::Log { .. } => Vec::new(),
+            Inputs::Log { .. } | Inputs::Staged { .. } => Vec::new(),
             Inputs::Segments(inputs) => Vec::from_iter(inputs.iter().map(|(it, _)| it.clone())),
         };
         let wanted = Vec::from_iter(infos.iter().map(|info| (info.contents, info.directory)));
@@ -312,6 +313,22 @@ impl Indexer {
                         .map_err(ReadError::from),
                         memory,
                     )
+                };
+                self.host.compute(lane, fold).await
+            }
+            Inputs::Staged { parts, .. } => {
+                let Turn { lane, memory, .. } = turn;
+                let changes = read_staged((&self.host, lane), &self.bucket, source, parts).await?;
+                let fold = move || {
+                    let built = freshet_search::fold_within(
+                        contents,
+                        rotation,
+                        &schema,
+                        changes,
+                        false,
+                        spare_bytes,
+                    );
+                    (built.map_err(ReadError::from), memory)
                 };
                 self.host.compute(lane, fold).await
             }

@@ -137,7 +137,7 @@ pub(crate) async fn find_newer(
                 }
                 continue;
             }
-            Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) => {
+            Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) | Part::Staged(id) => {
                 match head.claims.examine(id) {
                     Some(Provenance::OtherClaim) => return Ok(Some(part)),
                     Some(Provenance::After(end)) if head.claims.rule_out(end) => {

@@ -58,7 +58,13 @@ impl Batch {
         let id = serde_json::from_str::<Value>(id.get())?;
         let uuid = id.as_str().filter(|_| has_uuid_ids).and_then(|it| Uuid::try_parse(it).ok());
         let id = uuid.map_or_else(|| id.to_string(), |uuid| uuid.to_string());
-        let row = serde_json::to_string(record)?;
+        let bytes: usize = record.iter().map(|(name, it)| name.len() + it.get().len() + 4).sum();
+        let mut row = String::with_capacity(bytes + 1);
+        for (name, value) in record {
+            let comma = if row.is_empty() { "{" } else { "," };
+            row.extend([comma, &serde_json::to_string(name)?, ":", value.get()]);
+        }
+        row.push('}');
         self.bytes += row.len() as u64;
         self.repeats += u64::from(seen.repeats(&id) || self.places.contains_key(&id));
         let place = *self.places.entry(id).or_insert(self.rows.len());

@@ -3,9 +3,12 @@
 //! The result is that of writing the rows one by one, in order: a batch waits for any in flight
 //! that shares an id with it. After a failure a known number of the first rows is in the namespace,
 //! and perhaps some later ones, so that the import can go on from there.
+//!
+//! Large files for a namespace with no rows go as a [bulk load](load) instead, which has the same result.
 
 mod batch;
 mod dry_run;
+mod load;
 mod many;
 mod one;
 mod preamble;
@@ -20,9 +23,11 @@ use std::time::Instant;
 
 use anyhow::Result;
 use freshet_model::Name;
+use freshet_model::request::LoadRefusal;
 use indicatif::{HumanCount, ProgressBar};
 
 use self::batch::{Ids, report_repeats};
+use self::load::{Count, NotBegun, Terms};
 use self::one::{Import, Options, Rows};
 use self::split::Split;
 use self::vector::Start;
@@ -30,6 +35,18 @@ use crate::many::Jobs;
 use crate::progress;
 use crate::remote::{Connection, Remote};
 use crate::source::{Declarations, Input, Source, vector_declaration};
+
+/// Less than this goes through the log in about the time that a load takes to begin and to commit.
+const LEAST_BYTES_TO_LOAD: u64 = 32 << 20;
+
+/// How rows reach a namespace.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Way {
+    /// Ordinary writes, whose rows show as they arrive.
+    Log,
+    /// A bulk load, which is quicker and shows all its rows at once. The namespace must have none.
+    Load,
+}
 
 /// The flags of `freshet import`.
 #[derive(clap::Args)]
@@ -62,6 +79,14 @@ pub struct Arguments {
     /// Pass over this many rows first, to go on after a failure.
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     skip: u64,
+    /// Replace all of the namespace's rows, and its schema, in one step. It fails if anything else
+    /// writes to the namespace meanwhile.
+    #[arg(long, conflicts_with_all = ["all", "namespace_column", "skip", "via"])]
+    replace: bool,
+    /// How to send the rows [default: `load` for files of 32 MiB or more and a namespace with no
+    /// rows, and otherwise `log`].
+    #[arg(long, conflicts_with_all = ["all", "namespace_column", "skip"])]
+    via: Option<Way>,
     /// Write nothing: check every row, and print the schema that the namespace would have.
     #[arg(long)]
     dry_run: bool,
@@ -96,26 +121,72 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 async fn into_one(arguments: &Arguments, remote: &Remote, name: &Name) -> Result<()> {
     let (started, bar) = (Instant::now(), progress::bar("importing"));
-    let mut import = Import::new(remote, name, &arguments.options).await?;
+    let mut import = match arguments.replace {
+        true => Import::replacing(remote, name, &arguments.options),
+        false => Import::new(remote, name, &arguments.options).await?,
+    };
     import.skip = arguments.skip;
-    let rows = open(arguments, import.typed(), &bar)?;
     if arguments.dry_run {
-        let outcome = import.dry_run(rows).await?;
+        let outcome = import.dry_run(open(arguments, import.typed(), &bar)?).await?;
         bar.finish_and_clear();
         outcome.schema.iter().for_each(|schema| println!("{schema:#}"));
         eprintln!("would import {} rows", HumanCount(outcome.rows));
         report_repeats(outcome.repeats, "of them");
         return Ok(());
     }
-    let mut sender = import.sender(rows)?;
+    let Count { rows, repeats } = send(arguments, import, &bar).await?;
+    bar.finish_and_clear();
+    let (rows, took) = (HumanCount(rows), started.elapsed());
+    eprintln!("imported {rows} rows in {took:.1?}, with {} requests resent", remote.resends());
+    report_repeats(repeats, "of them");
+    Ok(())
+}
+
+/// Sends the rows in the way that was asked for, or else in the quickest that works.
+async fn send(arguments: &Arguments, import: Import<'_>, bar: &ProgressBar) -> Result<Count> {
+    let (input, replaces) = (&arguments.input, arguments.replace);
+    let can_read_again = input.can_be_read_again();
+    let must_load = replaces || arguments.via == Some(Way::Load);
+    // A load that is refused goes through the log after all, for which its input is read again.
+    let may_load =
+        arguments.via.is_none() && can_read_again && import.skip == 0 && !import.has_rows();
+    if !(must_load || may_load && input.bytes() >= LEAST_BYTES_TO_LOAD) {
+        return through_log(arguments, &import, bar).await;
+    }
+    let terms = Terms { label: input.label(), replaces, can_read_again };
+    let rows = || open(arguments, import.typed(), bar);
+    match load::run(&import, &terms, rows, bar).await {
+        Err(error) if !must_load && may_go_through_log(&error) => {
+            bar.suspend(|| eprintln!("writing through the log instead: {}", error.root_cause()));
+            let import = Import::new(import.remote, import.name, &arguments.options).await?;
+            through_log(arguments, &import, bar).await
+        }
+        loaded => loaded,
+    }
+}
+
+/// Whether a load has failed for being one. After a deletion, no rows are wanted either way.
+fn may_go_through_log(error: &anyhow::Error) -> bool {
+    let refusal = error.downcast_ref::<LoadRefusal>();
+    refusal.map_or(error.is::<NotBegun>(), |it| *it != LoadRefusal::Cancelled)
+}
+
+async fn through_log(
+    arguments: &Arguments,
+    import: &Import<'_>,
+    bar: &ProgressBar,
+) -> Result<Count> {
+    let mut sender = import.sender(open(arguments, import.typed(), bar)?)?;
     loop {
         let sent = sender.advance().await;
         match (sent, sender.done_rows) {
-            (Ok(false), _) => break,
+            (Ok(false), done) => {
+                return Ok(Count { rows: done - import.skip, repeats: sender.repeats });
+            }
             (Ok(true), done) => bar.set_message(format!(
                 "{} rows, {} requests resent",
                 HumanCount(done),
-                remote.resends()
+                import.remote.resends()
             )),
             (Err(error), 0) => return Err(error),
             (Err(error), done) => {
@@ -124,11 +195,6 @@ async fn into_one(arguments: &Arguments, remote: &Remote, name: &Name) -> Result
             }
         }
     }
-    bar.finish_and_clear();
-    let (rows, took) = (HumanCount(sender.done_rows - arguments.skip), started.elapsed());
-    eprintln!("imported {rows} rows in {took:.1?}, with {} requests resent", remote.resends());
-    report_repeats(sender.repeats, "of them");
-    Ok(())
 }
 
 /// Sorts the rows by namespace, and gives each column one type in all of them.

@@ -7,11 +7,16 @@ use tokio::sync::mpsc;
 
 use super::batch::{Batch, Batcher, Ids};
 use super::dry_run;
+use super::load::Parts;
 use super::preamble::{Preamble, overlay, parse_schema};
 use super::sender::Sender;
 use super::types::is_unknown;
 use crate::remote::Remote;
 use crate::source::{Declarations, Declared, Records};
+
+/// The bytes of a batch and how many may be in flight, through the log and in a bulk load.
+const PACE_OF_LOG: (u64, u16) = (2 << 20, 24);
+const PACE_OF_LOAD: (u64, u16) = (8 << 20, 48);
 
 /// The flags that say how rows are written.
 #[derive(Clone, clap::Args)]
@@ -22,12 +27,12 @@ pub(super) struct Options {
     /// Types and options, as in a write's `schema`: JSON, or a file of it. It overrides the file's.
     #[arg(long, value_parser = parse_schema, value_name = "JSON|FILE")]
     schema: Option<Declarations>,
-    /// The size of a batch.
-    #[arg(long, default_value_t = 2 << 20, value_name = "BYTES")]
-    batch_bytes: u64,
-    /// How many batches of one namespace may be in flight.
-    #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u16).range(1..))]
-    concurrency: u16,
+    /// The size of a batch [default: 2 MiB, or 8 MiB in a bulk load].
+    #[arg(long, value_name = "BYTES")]
+    batch_bytes: Option<u64>,
+    /// How many batches of one namespace may be in flight [default: 24, or 48 in a bulk load].
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    concurrency: Option<u16>,
 }
 
 impl Options {
@@ -51,11 +56,13 @@ pub(super) struct Rows {
 }
 
 pub(super) struct Import<'a> {
-    remote: &'a Remote,
-    name: &'a Name,
+    pub remote: &'a Remote,
+    pub name: &'a Name,
     options: &'a Options,
     /// As it was before the import: null if there was no namespace.
     pub metadata: Value,
+    /// If so, the namespace counts as absent.
+    pub is_replacement: bool,
     /// So many rows are passed over.
     pub skip: u64,
     /// See [`Preamble::fixed`].
@@ -65,7 +72,17 @@ pub(super) struct Import<'a> {
 impl<'a> Import<'a> {
     pub async fn new(remote: &'a Remote, name: &'a Name, options: &'a Options) -> Result<Self> {
         let metadata = remote.metadata(name).await?.unwrap_or_default();
-        Ok(Self { remote, name, options, metadata, skip: 0, fixed: Vec::new() })
+        Ok(Self { metadata, is_replacement: false, ..Self::replacing(remote, name, options) })
+    }
+
+    /// One that takes the place of the namespace's rows and schema, and so owes nothing to them.
+    pub fn replacing(remote: &'a Remote, name: &'a Name, options: &'a Options) -> Self {
+        let (metadata, fixed) = Default::default();
+        Self { remote, name, options, metadata, is_replacement: true, skip: 0, fixed }
+    }
+
+    pub fn has_rows(&self) -> bool {
+        self.metadata["approx_row_count"].as_u64() > Some(0)
     }
 
     /// The attributes that have a type already.
@@ -76,12 +93,20 @@ impl<'a> Import<'a> {
     }
 
     pub fn sender(&self, rows: Rows) -> Result<Sender> {
-        let (reading, concurrency) = (self.start_reading(rows)?, self.options.concurrency.into());
-        Ok(Sender::new(self.remote.clone(), self.name.clone(), reading, concurrency, self.skip))
+        self.sender_to(rows, None)
+    }
+
+    /// One that writes through the log, unless it is to send the `parts` of a load.
+    pub fn sender_to(&self, rows: Rows, parts: Option<Parts>) -> Result<Sender> {
+        let (batch_bytes, concurrency) = if parts.is_some() { PACE_OF_LOAD } else { PACE_OF_LOG };
+        let reading = self.start_reading(rows, batch_bytes)?;
+        let (remote, name) = (self.remote.clone(), self.name.clone());
+        let concurrency = self.options.concurrency.unwrap_or(concurrency).into();
+        Ok(Sender::new(remote, name, reading, concurrency, (self.skip, parts)))
     }
 
     pub async fn dry_run(&self, rows: Rows) -> Result<dry_run::Outcome> {
-        let (preamble, batches) = self.start_reading(rows)?;
+        let (preamble, batches) = self.start_reading(rows, PACE_OF_LOG.0)?;
         dry_run::run(self.name, &self.metadata, preamble, batches).await
     }
 
@@ -89,10 +114,10 @@ impl<'a> Import<'a> {
     fn start_reading(
         &self,
         Rows { mut implied, records, ids, has_guessed_ids, may_cut_times }: Rows,
+        usual_batch_bytes: u64,
     ) -> Result<(Preamble, mpsc::Receiver<Result<Batch>>)> {
-        let has_rows = self.metadata["approx_row_count"].as_u64() > Some(0);
         ensure!(
-            !has_guessed_ids || !has_rows || self.skip > 0,
+            !has_guessed_ids || !self.has_rows() || self.skip > 0,
             "{} has rows, which ids from 0 could replace: say where to start with --first-id",
             self.name
         );
@@ -107,7 +132,8 @@ impl<'a> Import<'a> {
             );
         }
         let Declared { all, by_user: given } = self.options.declared(existing)?;
-        let mut batcher = Batcher::new(ids, self.options.batch_bytes, self.skip);
+        let batch_bytes = self.options.batch_bytes.unwrap_or(usual_batch_bytes);
+        let mut batcher = Batcher::new(ids, batch_bytes, self.skip);
         let mut settled = implied.clone();
         settled.extend(all.into_iter().filter(|(_, it)| it["type"].is_string()));
         batcher.types.may_cut_times = may_cut_times;

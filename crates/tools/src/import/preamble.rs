@@ -73,5 +73,12 @@ impl Preamble {
 }
 
 pub(super) fn body(start: &str, rows: &[String]) -> Bytes {
-    format!(r#"{start},"upsert_rows":[{}]}}"#, rows.join(",")).into()
+    const ROWS: &str = r#","upsert_rows":["#;
+    let bytes: usize = rows.iter().map(|row| row.len() + 1).sum();
+    let mut body = String::with_capacity(start.len() + ROWS.len() + bytes + 2);
+    body.extend([start, ROWS]);
+    for (row, place) in rows.iter().zip(0..) {
+        body.extend([if place == 0 { "" } else { "," }, row]);
+    }
+    (body + "]}").into()
 }

@@ -10,18 +10,28 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::batch::Batch;
+use super::load::{self, Parts, Place};
 use super::preamble::{self, Preamble, overlay};
 use crate::remote::{Remote, accepted};
 
 /// A node allows any body this long. Batches that share a narrow link for longer could all be refused.
 const TIME_IN_FLIGHT: Duration = Duration::from_secs(15);
 
+/// A load's parts are large, so a node may lack the memory for many. It starts with so many in flight, and sends more
+/// until one has to be resent.
+const FIRST_CONCURRENCY_OF_LOAD: usize = 8;
+
 pub(super) struct Sender {
     remote: Remote,
     name: Name,
     preamble: Preamble,
     batches: mpsc::Receiver<Result<Batch>>,
-    concurrency: usize,
+    /// Set if the batches are the parts of a bulk load.
+    pub parts: Option<Parts>,
+    most_concurrency: usize,
+    concurrency: f64,
+    /// The count of resends when a load last slowed down, and how many batches are to end before it may again.
+    slowed: (u64, usize),
     is_first: bool,
     /// Oldest first. Each task gives the window that its own time suggests.
     in_flight: VecDeque<(Arc<Batch>, JoinHandle<Result<u64>>)>,
@@ -38,15 +48,19 @@ impl Sender {
         remote: Remote,
         name: Name,
         (preamble, batches): (Preamble, mpsc::Receiver<Result<Batch>>),
-        concurrency: usize,
-        skipped_rows: u64,
+        most_concurrency: usize,
+        (skipped_rows, parts): (u64, Option<Parts>),
     ) -> Self {
+        let first = if parts.is_some() { FIRST_CONCURRENCY_OF_LOAD } else { usize::MAX };
         Self {
+            slowed: (remote.resends(), 0),
             remote,
             name,
             preamble,
             batches,
-            concurrency,
+            parts,
+            most_concurrency,
+            concurrency: first.min(most_concurrency) as f64,
             is_first: true,
             in_flight: VecDeque::new(),
             window_bytes: 0,
@@ -71,14 +85,20 @@ impl Sender {
         if let Some(schema) = &batch.schema {
             overlay(&mut self.preamble.of_file, schema)?;
         }
-        let mut newest_first = self.in_flight.iter().rev();
-        let unrelated =
-            newest_first.position(|(earlier, _)| alone || batch.shares_an_id_with(earlier));
-        self.wait_until_at_most(unrelated.unwrap_or(self.concurrency - 1)).await?;
+        let start = self.preamble.render()?;
+        let place = self.parts.as_mut().map(|it| it.place(&start, &batch.rows)).transpose()?;
+        if let Some(None) = place {
+            self.note_done(&batch);
+            return Ok(true);
+        }
+        // A load's parts carry their order with them.
+        let must_follow = |earlier| alone || place.is_none() && batch.shares_an_id_with(earlier);
+        let unrelated = self.in_flight.iter().rev().position(|(earlier, _)| must_follow(earlier));
+        self.wait_until_at_most(unrelated.unwrap_or(self.concurrency as usize - 1)).await?;
         while !self.in_flight.is_empty() && self.bytes_with(&batch) > self.window_bytes {
             self.wait_until_at_most(self.in_flight.len() - 1).await?;
         }
-        self.start(batch, self.preamble.render()?);
+        self.start(batch, start, place.flatten());
         if alone {
             self.wait_until_at_most(0).await?;
         }
@@ -90,11 +110,14 @@ impl Sender {
             + next.bytes_to_send()
     }
 
-    fn start(&mut self, batch: Arc<Batch>, start: String) {
+    fn start(&mut self, batch: Arc<Batch>, start: String, place: Option<Place>) {
         let (remote, name, sent) = (self.remote.clone(), self.name.clone(), batch.clone());
         let (bytes, began) = (self.bytes_with(&batch), Instant::now());
         let task = tokio::spawn(async move {
-            write(&remote, &name, &start, &sent.rows).await?;
+            match place {
+                Some(place) => load::stage(&remote, &name, place, (&start, &sent.rows)).await?,
+                None => write(&remote, &name, &start, &sent.rows).await?,
+            }
             Ok((bytes as f64 * TIME_IN_FLIGHT.div_duration_f64(began.elapsed())) as u64)
         });
         self.in_flight.push_back((batch, task));
@@ -108,10 +131,38 @@ impl Sender {
             self.window_bytes = task
                 .await?
                 .with_context(|| format!("writing rows {} to {}", span.start + 1, span.end))?;
-            self.done_rows = self.done_rows.max(span.end);
-            self.repeats += batch.repeats;
+            self.note_done(&batch);
+            if self.parts.is_some() {
+                self.adapt_concurrency();
+            }
         }
         Ok(())
+    }
+
+    fn note_done(&mut self, batch: &Batch) {
+        self.done_rows = self.done_rows.max(batch.span.end);
+        self.repeats += batch.repeats;
+    }
+
+    /// As in TCP: it doubles each round until a first resend, and then grows by one. A resend halves it.
+    fn adapt_concurrency(&mut self) {
+        let (resends, (seen, unended)) = (self.remote.resends(), self.slowed);
+        if unended > 0 {
+            self.slowed = (resends, unended - 1);
+        } else if resends > seen {
+            self.slowed = (resends, self.in_flight.len());
+            self.concurrency = (self.concurrency / 2.0).max(1.0);
+        } else {
+            let step = if resends == 0 { 1.0 } else { self.concurrency.recip() };
+            self.concurrency = (self.concurrency + step).min(self.most_concurrency as f64);
+        }
+    }
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        // An import that begins again must not share its link with the parts of the last attempt.
+        self.in_flight.iter().filter(|_| self.parts.is_some()).for_each(|(_, task)| task.abort());
     }
 }
 

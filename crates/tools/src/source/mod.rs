@@ -1,6 +1,8 @@
-//! Files as streams of records. No reader holds more than a row, or a page of each Parquet column.
+//! Files as streams of records. No reader holds more than a few megabytes of rows, and a page of each Parquet column.
 
+mod ahead;
 mod csv;
+mod embeddings;
 mod files;
 mod ndjson;
 mod npy;
@@ -77,6 +79,18 @@ impl Input {
             .iter()
             .chain(&self.attributes)
             .all(|path| path != "-" && (path.is_file() || path.is_dir()))
+    }
+
+    /// The size of its files, as far as that can be told without reading them.
+    pub fn bytes(&self) -> u64 {
+        let files = self.find(&self.paths, self.format).map_or_else(|_| Vec::new(), |it| it.0);
+        files.iter().filter_map(|file| file.path.metadata().ok()).map(|it| it.len()).sum()
+    }
+
+    /// What tells it from the input of most other imports.
+    pub fn label(&self) -> String {
+        let paths = Vec::from_iter(self.paths.iter().map(|it| it.canonicalize().ok()));
+        format!("{:016x}", xxhash_rust::xxh3::xxh3_64(format!("{paths:?}").as_bytes()))
     }
 
     /// Reading moves `bar`. Where text could mean several things, it is read as `declared`.

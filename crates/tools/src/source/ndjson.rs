@@ -7,6 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 
+use super::embeddings::put_off_embedding;
 use super::files::{Text, buffered, open_text};
 use super::record::{
     Declarations, EXPORT_FAILED, EXPORT_KEY, ExportMark, Reader, Record, SCHEMA_KEY, no_column,
@@ -42,7 +43,7 @@ pub(super) fn survey(paths: &[&Path], dropped: &[String], flattens: bool) -> Res
         if is_pipe(path)? && !dropped.is_empty() {
             input = check_start_of_pipe(input, &dropped)?;
         }
-        Ok(Box::new(checking_exports(objects(input)?).map(move |object| {
+        Ok(Box::new(checking_exports(objects(input)?, dropped.clone()).map(move |object| {
             let record =
                 flatten(object?, flattens, &mut |name| dropped.iter().all(|it| it != name))?;
             check_none_is_inside(&record, &dropped).map(|()| record)
@@ -65,10 +66,11 @@ fn check_none_is_inside(record: &Record, dropped: &[String]) -> Result<()> {
 /// Takes the marks out of `objects`, and fails unless each export among them is whole.
 fn checking_exports(
     mut objects: impl Iterator<Item = Result<Record>>,
+    dropped: Vec<String>,
 ) -> impl Iterator<Item = Result<Record>> {
     const STOPPED: &str = "the file is incomplete: its export was stopped, or it was cut short";
     // The rows so far of an export that has not ended.
-    let mut rows: Option<u64> = None;
+    let (mut rows, mut owes_embedding) = (None::<u64>, false);
     let mut next = move || {
         while let Some(mut record) = objects.next().transpose()? {
             let mark = record.remove(EXPORT_KEY).map(|it| serde_json::from_str(it.get()));
@@ -80,12 +82,15 @@ fn checking_exports(
                         "the file lacks its first line, or has other than the {exported} rows that were \
                          exported: if that is meant, remove `{EXPORT_KEY}` from its first and last lines"
                     );
-                    // It only repeats the schema, unless it settles a namespace without rows.
-                    if exported > 0 {
+                    // It only repeats the schema, unless it settles a namespace without rows, or brings its `embed`.
+                    if !std::mem::take(&mut owes_embedding) && exported > 0 {
                         continue;
                     }
                 }
                 None => rows = rows.map(|it| it + u64::from(!record.contains_key(SCHEMA_KEY))),
+            }
+            if rows.is_some() {
+                owes_embedding |= put_off_embedding(&mut record, &dropped)?;
             }
             return Ok(Some(record));
         }

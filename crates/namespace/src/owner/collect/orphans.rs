@@ -86,7 +86,7 @@ impl Collector {
         let reserved = saved.head.restore_points.reserved_epoch();
         let is_stale_upload = |key: &String| {
             let target = parse_upload_note(key).and_then(|(object, _)| Part::parse(name, object));
-            matches!(target, Some(Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id))
+            matches!(target, Some(Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) | Part::Staged(id))
             if Epoch::of(id) <= *epoch && Some(Epoch::of(id)) != reserved && !self.is_open(id))
         };
         let uploads: Vec<String> =

@@ -223,7 +223,7 @@ impl StagedCopy {
 }
 
 /// Lets whoever erases a prefix find the name, in case the copy is abandoned.
-async fn note_staging(tenure: &Tenure, collector: &Collector) -> Result<(), Error> {
+pub(crate) async fn note_staging(tenure: &Tenure, collector: &Collector) -> Result<(), Error> {
     let mut saved = tenure.head.lock().await;
     // Once the tenure has ended, the head may be a successor's.
     tenure.replica.read(|_| ())?;

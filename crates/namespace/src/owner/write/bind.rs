@@ -27,13 +27,13 @@ type Outcome = Result<Option<Bound>, Error>;
 
 /// A write that is bound. Cheap to clone.
 #[derive(Clone)]
-pub(super) struct Bound {
+pub(crate) struct Bound {
     pub batch: Arc<Batch>,
     /// Covers what the schema has made of its filters, if that is much.
     _memory: Option<Arc<Reservation>>,
 }
 
-pub(super) async fn bind(
+pub(crate) async fn bind(
     context: &Context,
     name: &Name,
     request: &Arc<WriteRequest>,

@@ -26,6 +26,7 @@ mod unlogged;
 mod writer;
 
 pub use bind::FirstBinding;
+pub(crate) use bind::bind;
 pub(crate) use group_commit::PausedWrites;
 pub(crate) use replacement::Replacement;
 pub(crate) use writer::Writer;

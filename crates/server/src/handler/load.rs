@@ -1,0 +1,82 @@
+//! The steps of a bulk load, which share the address, the rights and the quotas of writes.
+//!
+//! Only the commit changes the namespace, so only it has a receipt. Every other step is safe to repeat.
+
+use freshet_api as api;
+use freshet_model::request::{LoadId, LoadPart, LoadStatus, LoadStep};
+use freshet_model::{Error, WriteOutcome};
+use freshet_namespace::{Call, Failure};
+
+use super::embedding::Embedder;
+use super::{Owner, Work};
+use crate::facts::Facts;
+use crate::keys::quotas::exceeded;
+use crate::reply::{Reply, may_not_delete};
+
+impl Owner {
+    pub(super) async fn load(
+        &self,
+        (work, call): (&Work<'_>, &Call),
+        step: LoadStep,
+        facts: &mut Facts,
+    ) -> Result<Reply, Failure> {
+        self.check_writable(work)?;
+        let namespaces = &self.namespaces;
+        let status = match step {
+            LoadStep::Begin(terms) => {
+                if terms.replaces && !work.request.may_delete() {
+                    return Err(may_not_delete().into());
+                }
+                self.check_limits(work, (false, true)).await?.map_or(Ok(()), Err)?;
+                Some(namespaces.begin_load(call, terms).await?)
+            }
+            LoadStep::Stage(id, part) => Some(self.stage((work, call), (id, part), facts).await?),
+            LoadStep::Finish(id, end) => Some(namespaces.finish_load(call, id, end).await?),
+            LoadStep::Abort(id) => namespaces.abort_load(call, id).await.map(|()| None)?,
+            LoadStep::Commit(id) => {
+                let outcome = self.commit_load((work, call), id).await?;
+                facts.details().note_load(&outcome);
+                let total = work.attempt.waited + (self.host.now() - work.began);
+                return Ok(Reply::ok(api::render_write(&outcome, total)));
+            }
+        };
+        Ok(Reply::ok(api::render_load(status.as_ref())))
+    }
+
+    async fn stage(
+        &self,
+        (work, call): (&Work<'_>, &Call),
+        (id, mut part): (LoadId, LoadPart),
+        facts: &mut Facts,
+    ) -> Result<LoadStatus, Failure> {
+        facts.details().note_batch(&part.rows, work.request.lists_ids);
+        self.check_drive().map_or(Ok(()), Err)?;
+        let limit = work.request.grant.as_ref().and_then(|it| it.quotas.max_namespace_bytes);
+        let admit = |bytes: u64| match limit.filter(|limit| bytes >= limit.get()) {
+            Some(limit) => Err(exceeded("max_namespace_bytes", limit.get(), "load fewer rows")),
+            None => Ok(()),
+        };
+        let mut embedder = Embedder::new(self, work);
+        loop {
+            let staged = self.namespaces.stage_load(call, (id, &part), admit).await;
+            let Err(Failure::Error(Error::Unembedded(wanted))) = staged else { return staged };
+            let supplied = embedder.supply(&mut part.rows, &wanted).await;
+            facts.details().embedding_tokens = embedder.usage.embedding.map(|it| it.1);
+            // Otherwise the router would try again at once, and keep a struggling model down.
+            supplied.map_err(Failure::Lasting)?;
+        }
+    }
+
+    async fn commit_load(
+        &self,
+        (work, call): (&Work<'_>, &Call),
+        id: LoadId,
+    ) -> Result<WriteOutcome, Failure> {
+        let identity = self.identity(work).await;
+        match self.check_limits(work, (false, true)).await? {
+            // It may be an earlier attempt at this very commit that reached the limit.
+            Some(refusal) => self.namespaces.refuse(call, identity, refusal).await,
+            None => self.namespaces.commit_load(call, id, identity).await,
+        }
+    }
+}
