@@ -1,6 +1,7 @@
 //! The `load` field of a write, which makes that a step of a bulk load, and the replies to those steps.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_model::request::{LoadId, LoadPart, LoadStatus, LoadStep, LoadTerms, WriteRequest};
 use freshet_model::{Error, refuse};
@@ -94,7 +95,7 @@ fn required<T>(name: &str, field: &mut Option<T>) -> Result<T, Error> {
 }
 
 /// The reply to any step but a commit, which is answered as a write. An abort leaves no `status`.
-pub fn render_load(status: Option<&LoadStatus>) -> Vec<u8> {
+pub fn render_load(status: Option<&LoadStatus>, total: Duration) -> Vec<u8> {
     let load = status.map(|LoadStatus { id, since, end, digest, rows, indexed_rows, is_ready }| {
         json!({
             "id": format!("{:016x}", id.0),
@@ -106,8 +107,13 @@ pub fn render_load(status: Option<&LoadStatus>) -> Vec<u8> {
             "ready": is_ready,
         })
     });
-    let (message, billing) = ("nothing is committed", json!({"billable_logical_bytes_written": 0}));
-    json!({"status": "OK", "message": message, "rows_affected": 0, "billing": billing, "load": load})
-        .to_string()
-        .into_bytes()
+    let reply = json!({
+        "status": "OK",
+        "message": "nothing is committed",
+        "rows_affected": 0,
+        "billing": {"billable_logical_bytes_written": 0},
+        "performance": {"server_total_ms": total.as_millis() as u64},
+        "load": load,
+    });
+    reply.to_string().into_bytes()
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod connection;
 mod follower;
+pub mod load;
 pub(crate) mod sdk;
 
 use std::sync::Arc;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::plan::spread;
 use crate::tally::{Counters, Tally};
-use crate::workload::Workload;
+use crate::workload::{Action, Workload};
 use crate::world::{self, Weather};
 use crate::{Plan, aftermath, embedding, faults, upgrade};
 
@@ -42,6 +42,10 @@ const FIRST_EMBEDDING: u64 = 1_000_000;
 /// In another, rows have JSON and numbers that widen, and requests have guards and subqueries.
 const METADATA_PERIOD: u64 = 3;
 const FIRST_METADATA: u64 = 1_000_000;
+/// In these two seeds of every seven, from that one on, writers also make bulk loads.
+const LOADS_PERIOD: u64 = 7;
+const WITH_LOADS: [u64; 2] = [5, 6];
+const FIRST_LOADS: u64 = 1_000_000;
 /// In one seed of so many, namespaces are spread over several nodes.
 pub const SPREADING_PERIOD: u64 = 5;
 /// The first of those seeds.
@@ -72,6 +76,12 @@ fn with_metadata(mut plan: Plan) -> Plan {
     plan
 }
 
+/// Only a lull in the other writes lets a load commit, so all writers keep to one action for a while.
+fn with_loads(mut plan: Plan) -> Plan {
+    plan.actions.extend(vec![Action::Load; plan.actions.len().div_ceil(2)]);
+    Plan { longest_streak: plan.longest_streak.max(Duration::from_secs(4)), ..plan }
+}
+
 /// Runs one seed on this thread.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     let counters = Counters::default();
@@ -86,6 +96,8 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         let plan = Plan { embeds, ..plan };
         let has_metadata = seed >= FIRST_METADATA && seed % METADATA_PERIOD == 2 && !is_upgraded;
         let plan = if has_metadata { with_metadata(plan) } else { plan };
+        let has_loads = seed >= FIRST_LOADS && WITH_LOADS.contains(&(seed % LOADS_PERIOD));
+        let plan = if has_loads { with_loads(plan) } else { plan };
         tracing::info!(?plan, "drawn");
         if is_upgraded {
             upgrade::found_without_newest_feature(&world, &plan).await;

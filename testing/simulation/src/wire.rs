@@ -69,6 +69,9 @@ impl Call {
                 let read_only = is_hold.then_some(true);
                 Self::post(path, json!({"branch_from_namespace": source, "read_only": read_only}))
             }
+            Operation::Load { id, .. } => {
+                Self::post(path, json!({"load": {"step": "commit", "id": id}}))
+            }
             Operation::Undelete => {
                 Self::post(format!("/v1/namespaces/{namespace}/undelete"), json!({}))
             }
@@ -159,7 +162,7 @@ pub fn placed_marks(bytes: &[u8]) -> impl Iterator<Item = (usize, (u64, u64))> {
     })
 }
 
-fn write_body(batch: &Batch) -> Value {
+pub(crate) fn write_body(batch: &Batch) -> Value {
     let Batch { stamp, score, shape, .. } = *batch;
     let mut body = json!({"return_affected_ids": true});
     let upsert = |&id| document(id, Row { born: stamp, stamp, score, shape });
@@ -375,7 +378,9 @@ pub fn answer(
         (_, 400) if reply["error"].as_str()?.contains("is read-only") => Answer::ReadOnly,
         (Operation::Read(query), 400) if query.needs_an_upsert() => Answer::Disallowed,
         (Operation::Write(Batch { unless: Some(_), .. }), 409) => Answer::Occupied,
-        (Operation::Copy(..), 400) | (Operation::Undelete, 409) => Answer::Occupied,
+        (Operation::Copy(..), 400) | (Operation::Undelete | Operation::Load { .. }, 409) => {
+            Answer::Occupied
+        }
         (Operation::Branch { .. }, 400) if reply["error"].as_str()?.contains("too early") => {
             Answer::TooEarly
         }

@@ -32,6 +32,14 @@ fn backups_under_faults_restore_states_that_the_history_allows() {
 }
 
 #[test]
+fn loads_under_faults_lose_no_write_and_leave_nothing() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let runs = run_seeds((1_000_004..).step_by(7).take(24), threads);
+    let committed = runs.filter_map(|it| it.unwrap().tally.remove("loads committed"));
+    assert!(committed.sum::<u64>() > 24);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 100..108 {
         let elsewhere = std::thread::spawn(move || run_seed(seed));

@@ -3,6 +3,7 @@
 //! Tests hold it to the code from both sides: each request object has exactly the fields that the
 //! parser takes, and a fuzzer driven by this description checks every reply against it.
 
+mod loads;
 mod models;
 mod replies;
 mod requests;

@@ -45,6 +45,7 @@ fn written(opening: [Property; 2]) -> Value {
     let fields = [
         ("rows_affected", unsigned(), "The sum of the three counts."),
         ("rows_remaining", boolean(), "A by-filter operation stopped at its limit."),
+        ("load", super::loads::status(), "For a step of a bulk load other than its commit."),
         ("billing", billing, "Sizes."),
         ("performance", object(&["server_total_ms"], times), "Times."),
     ];

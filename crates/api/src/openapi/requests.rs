@@ -264,6 +264,7 @@ fn batch() -> Value {
         ("patch_condition", named("Filter"), "A document is patched only if it passes. Refused beside `patch_by_filter`."),
         ("delete_condition", named("Filter"), "A document is deleted only if it passes. Refused beside `delete_by_filter`."),
         ("write_condition", record([("none_match", named("Filter"), "No row may match this.")]), "Unless it holds before the write, the reply is a 409 and nothing changes."),
+        ("load", super::loads::step(), "Makes this a step of a bulk load."),
         ("distance_metric", named("Metric"), "Required on the first write with vectors."),
         ("schema", named("Declarations"), "Types and options that are not to be inferred."),
         ("return_affected_ids", boolean(), "List the ids that were touched."),

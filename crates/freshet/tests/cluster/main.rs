@@ -28,6 +28,7 @@ mod gateway;
 mod greedy;
 mod import_export;
 mod import_faithful;
+mod import_load;
 mod import_many;
 mod import_nested;
 mod import_ordinary;

@@ -115,7 +115,11 @@ pub(crate) fn keep_what_is_wanted(
         return Ok(());
     }
     let (context, points) = (&tenure.context, &old.restore_points);
-    let is_deletion = new.contents.is_none();
+    // A load that replaces rows is a deletion and a creation in one swap.
+    let life = |head: &Head| head.contents.as_ref().map(Contents::life);
+    let has_rows = |it: &State| it.documents.snapshot().is_some_and(|it| it.size().rows > 0);
+    let is_deletion =
+        new.contents.is_none() || life(new) != life(old) && tenure.replica.read(has_rows)?;
     let copies_that = |test: &dyn Fn(&CopyId) -> bool| {
         BTreeSet::from_iter(old.copies.all().map(|it| &it.id).filter(|it| test(it)).cloned())
     };
@@ -152,6 +156,14 @@ pub(crate) fn keep_what_is_wanted(
     let retained = period.filter(|_| new.foreign_log_before == old.foreign_log_before).map(retain);
     let (point, deleted) =
         (RestorePoint::new(old.revision, past), is_deletion.then(|| tenure.age()));
-    new.restore_points.add(RestorePoint { deleted, retained, readers, fallback_for, ..point });
+    let absent_until = deleted.and(new.contents.as_ref()).map(|it| it.updated_at);
+    new.restore_points.add(RestorePoint {
+        deleted,
+        absent_until,
+        retained,
+        readers,
+        fallback_for,
+        ..point
+    });
     Ok(())
 }

@@ -22,6 +22,7 @@ impl Owner {
     ) -> Result<Reply, Failure> {
         self.check_writable(work)?;
         let namespaces = &self.namespaces;
+        let total = || work.attempt.waited + (self.host.now() - work.began);
         let status = match step {
             LoadStep::Begin(terms) => {
                 if terms.replaces && !work.request.may_delete() {
@@ -36,11 +37,10 @@ impl Owner {
             LoadStep::Commit(id) => {
                 let outcome = self.commit_load((work, call), id).await?;
                 facts.details().note_load(&outcome);
-                let total = work.attempt.waited + (self.host.now() - work.began);
-                return Ok(Reply::ok(api::render_write(&outcome, total)));
+                return Ok(Reply::ok(api::render_write(&outcome, total())));
             }
         };
-        Ok(Reply::ok(api::render_load(status.as_ref())))
+        Ok(Reply::ok(api::render_load(status.as_ref(), total())))
     }
 
     async fn stage(

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail};
 use freshet_model::Name;
-use freshet_model::request::LoadRefusal;
+use freshet_model::request::{LoadRefusal, format_datetime};
 use indicatif::{HumanCount, ProgressBar};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -117,7 +117,7 @@ async fn send_all(
     rows: Rows,
     bar: &ProgressBar,
 ) -> Result<Count> {
-    let (remote, name, id) = (import.remote, import.name, begun.id.clone());
+    let (remote, name, id, since) = (import.remote, import.name, begun.id.clone(), begun.since);
     let mut sender = import.sender_to(rows, Some(Parts::after(begun)))?;
     while sender.advance().await? {
         let (rows, resends) = (HumanCount(sender.done_rows), remote.resends());
@@ -144,6 +144,10 @@ async fn send_all(
     }
     let committed = step(remote, name, json!({"step": "commit", "id": id})).await;
     committed.context("committing the load, which applies all of its rows or none")?;
+    if import.is_replacement && since != 0 {
+        let time = format_datetime(since);
+        bar.suspend(|| eprintln!("while the old rows are kept, a copy `as_of` {time} has them"));
+    }
     Ok(Count { rows: sender.done_rows, repeats: sender.repeats })
 }
 

@@ -92,8 +92,27 @@ impl Wire {
     }
 
     pub fn write(&self, data: &Dataset, namespace: usize, changes: &[Change]) -> Vec<u8> {
+        self.write_with("", data, namespace, changes)
+    }
+
+    /// A step of a bulk load that has no rows.
+    pub fn load(&self, namespace: usize, step: &serde_json::Value) -> Vec<u8> {
+        self.request("POST /v2", namespace, "", format!(r#"{{"load":{step}}}"#).as_bytes())
+    }
+
+    /// A write that begins with further `fields`, each with its comma.
+    pub fn write_with(
+        &self,
+        fields: &str,
+        data: &Dataset,
+        namespace: usize,
+        changes: &[Change],
+    ) -> Vec<u8> {
         let mut body = Vec::with_capacity(changes.len() * (OVERHEAD_BYTES + 6 * data.dimensions()));
-        put(&mut body, format_args!(r#"{{"distance_metric":"{}""#, self.metric.wire_name()));
+        put(
+            &mut body,
+            format_args!(r#"{{{fields}"distance_metric":"{}""#, self.metric.wire_name()),
+        );
         let indexed = if self.indexes_text { r#","full_text_search":true"# } else { "" };
         let text = || format!(r#""text":{{"type":"string","filterable":false{indexed}}}"#);
         let text = data.has_text().then(text);

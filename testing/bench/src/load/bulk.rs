@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
 
 use crate::check::ledger::{Change, Fate};
 use crate::check::{Hit, Query};
@@ -25,6 +26,9 @@ const FULL_BATCHES_IN_FLIGHT: usize = 64;
 const MAX_IN_FLIGHT: usize = 1_024;
 /// A load that is timed has enough rows in flight for 100,000 a second.
 const TIMED_BATCH_ROWS: usize = 500;
+/// The parts of a bulk load have about the size that `freshet import` gives them, and as many are in flight.
+const PART_ROWS: usize = 1_500;
+const PARTS_IN_FLIGHT: usize = 48;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The benchmark fails if one batch is not accepted, or one backlog does not move, for this long.
@@ -61,6 +65,33 @@ impl Bulk {
         let batches = |namespace| batches_of(namespace, 0..sizes[namespace], TIMED_BATCH_ROWS);
         let batches = self.target.own_namespaces().flat_map(batches).collect();
         self.load_batches(batches, FULL_BATCHES_IN_FLIGHT).await
+    }
+
+    /// Gives each namespace version 0 of every row by a bulk load, which bypasses the log.
+    pub async fn load_past_the_log(&self) -> Result<()> {
+        for namespace in self.target.own_namespaces() {
+            let step = async |step: Value| {
+                let reply = self.insist(&self.target.wire.load(namespace, &step)).await?;
+                anyhow::Ok(serde_json::from_slice::<Value>(&reply)?["load"].take())
+            };
+            let id = step(json!({"step": "begin"})).await?["id"].take();
+            let end = self.target.data.sizes()[namespace];
+            let parts = batches_of(namespace, 0..end, PART_ROWS).collect();
+            self.each("staging", parts, PARTS_IN_FLIGHT, |bulk, (namespace, ids)| {
+                let step = json!({"step": "stage", "id": id, "start": ids.start, "end": ids.end});
+                let changes =
+                    Vec::from_iter(ids.map(|id| Change { id, version: 0, deletes: false }));
+                async move {
+                    let (Target { wire, data, .. }, load) =
+                        (&*bulk.target, format!(r#""load":{step},"#));
+                    bulk.insist(&wire.write_with(&load, data, namespace, &changes)).await.map(drop)
+                }
+            })
+            .await?;
+            while step(json!({"step": "finish", "id": id, "end": end})).await?["ready"] != true {}
+            step(json!({"step": "commit", "id": id})).await?;
+        }
+        Ok(())
     }
 
     async fn load_batches(
@@ -124,7 +155,7 @@ impl Bulk {
     /// The recall at 10 that the server itself measures, with so many stored rows as queries.
     pub async fn claimed_recall(&self, namespace: usize, samples: usize) -> Result<f64> {
         let reply = self.insist(&self.target.wire.recall(namespace, samples)).await?;
-        let reply: serde_json::Value = serde_json::from_slice(&reply)?;
+        let reply: Value = serde_json::from_slice(&reply)?;
         reply["avg_recall"].as_f64().context("the reply has no `avg_recall`")
     }
 

@@ -53,8 +53,10 @@ pub enum Scenario {
     Writes,
     /// The same spread over 200 namespaces, 20 and one: their latency, and the bill for their requests.
     SpreadWrites,
-    /// A million 768-d rows with indexed text into one namespace, as fast as it takes them.
+    /// A million 768-d rows with indexed text into one namespace, by a bulk load.
     BulkLoad,
+    /// The same rows by ordinary writes, as fast as it takes them.
+    BulkWrites,
     /// 5,000 filtered hybrid queries a second, and then keyword queries, during 1,000 batches of text.
     Hybrid,
     /// Recall on hard data, by filter and depth, warm and cold; new rows; and paging through ties.
@@ -139,7 +141,7 @@ impl Scenario {
             Self::Hot768 => Plan { dimensions: 768, ..Plan::one_namespace(250_000) },
             Self::Writes => Plan { query_rate: 0.0, seconds: 30.0, ..Plan::one_namespace(10_000) },
             Self::SpreadWrites => write_costs::SPREAD_PLAN,
-            Self::BulkLoad => write_costs::BULK_PLAN,
+            Self::BulkLoad | Self::BulkWrites => write_costs::BULK_PLAN,
             Self::Hybrid => keywords::PLAN,
             Self::Recall => recall::plan(),
             Self::Churn => churn::plan(),
@@ -194,7 +196,8 @@ impl Scenario {
             Self::SmallDisk => caches::small_disk::play(session).await,
             Self::FirstQuery => caches::first_query::play(session).await,
             Self::SpreadWrites => write_costs::spread(session).await,
-            Self::BulkLoad => write_costs::bulk(session).await,
+            Self::BulkLoad => write_costs::bulk(session, false).await,
+            Self::BulkWrites => write_costs::bulk(session, true).await,
             Self::Hybrid => keywords::play(session).await,
             Self::Recall => recall::hard_data(session).await,
             Self::Churn => churn::matrix(session).await,

@@ -49,14 +49,18 @@ pub async fn spread(session: &mut Session) -> Result<()> {
     Ok(())
 }
 
-pub async fn bulk(session: &mut Session) -> Result<()> {
+pub async fn bulk(session: &mut Session, uses_log: bool) -> Result<()> {
     let (cluster, plan, metric) = (session.cluster()?, session.plan, session.arguments.data.metric);
     let corpus =
         Corpus { label: "bulk".into(), source: session.source(), sizes: plan.sizes(), metric };
     let target = session.unloaded(&corpus)?;
     let (bulk, read) = (Bulk::new(target.clone()), || Reading::take(Some(&cluster), &target));
     let before = read().await?;
-    bulk.load_at_full_speed().await?;
+    if uses_log {
+        bulk.load_at_full_speed().await?
+    } else {
+        bulk.load_past_the_log().await?
+    }
     let acknowledged = read().await?;
     bulk.await_indexing().await?;
     let indexed = read().await?;

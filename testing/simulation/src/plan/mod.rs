@@ -191,7 +191,10 @@ impl Plan {
 
     pub(crate) fn deletes_namespaces(&self) -> bool {
         self.actions.iter().any(|action| {
-            matches!(action, Action::DeleteNamespace | Action::Restore | Action::Undelete)
+            matches!(
+                action,
+                Action::DeleteNamespace | Action::Restore | Action::Undelete | Action::Load
+            )
         })
     }
 

@@ -186,6 +186,9 @@ pub enum Operation {
     /// Branches another as it was at a commit stamp. No history has it, since nothing else is sent to a branch.
     #[allow(missing_docs, reason = "described above")]
     Branch { source: String, as_of: i64, is_hold: bool },
+    /// Commits a bulk load of these `contents`. It may take effect only on the rows that were `seen` after it began.
+    #[allow(missing_docs, reason = "described above")]
+    Load { id: String, seen: Option<Arc<Rows>>, contents: Arc<Contents> },
     /// Undoes its deletion. Only the checker knows what that has left.
     Undelete,
     /// Asks for a purge, after which nothing is left.
@@ -251,11 +254,10 @@ impl Operation {
     /// Carries the operation out.
     pub fn apply(&self, state: &mut State) -> Answer {
         match (self, &*state) {
-            (Self::Write(_) | Self::Delete | Self::Copy(..) | Self::Exists, Some(contents))
-                if contents.is_read_only =>
-            {
-                Answer::ReadOnly
-            }
+            (
+                Self::Write(_) | Self::Delete | Self::Copy(..) | Self::Load { .. } | Self::Exists,
+                Some(contents),
+            ) if contents.is_read_only => Answer::ReadOnly,
             (Self::Write(batch), None) if batch.upserts.is_empty() => {
                 let created =
                     |options| Contents { options, is_unsettled: true, ..Contents::default() };
@@ -264,7 +266,12 @@ impl Operation {
             }
             (Self::Write(batch), _) => batch.apply(Arc::make_mut(state.get_or_insert_default())),
             (Self::Copy(..), Some(contents)) if !contents.rows.is_empty() => Answer::Occupied,
-            (Self::Copy(_, contents), _) => {
+            (Self::Load { seen, .. }, now)
+                if seen.as_deref() != now.as_ref().map(|it| &it.rows) =>
+            {
+                Answer::Occupied
+            }
+            (Self::Copy(_, contents) | Self::Load { contents, .. }, _) => {
                 *state = Some(contents.clone());
                 Answer::Yes
             }

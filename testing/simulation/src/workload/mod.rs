@@ -4,6 +4,7 @@ mod across;
 mod backups;
 mod epilogue;
 mod followers;
+mod loads;
 mod operator;
 mod outage;
 mod probes;
@@ -61,6 +62,8 @@ pub(crate) enum Action {
     /// Deletes the namespace, and asks for it back.
     Undelete,
     Purge,
+    /// Fills or replaces the namespace by a bulk load.
+    Load,
 }
 
 impl Action {
@@ -306,6 +309,7 @@ impl Workload {
             }
             Action::Duplicate => return self.duplicate().await,
             Action::Rewind => return self.rewind(namespace).await,
+            Action::Load => return Box::pin(self.load(namespace)).await,
             // These are rarer, to leave a namespace time to grow.
             _ if !dice.chance(self.plan().replacement_chance) => return,
             Action::DeleteNamespace => return self.submit(namespace, Operation::Delete, via).await,

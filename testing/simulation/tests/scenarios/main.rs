@@ -33,6 +33,7 @@ mod keys;
 mod late_folds;
 mod late_owners;
 mod links;
+mod loads;
 mod lone_nodes;
 mod long_queries;
 mod many_names;

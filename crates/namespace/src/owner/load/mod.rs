@@ -38,6 +38,7 @@ use crate::owner::copy::incoming::note_staging;
 use crate::owner::retention::check_room;
 use crate::owner::tenure::Tenure;
 use crate::owner::write::{Writer, bind};
+use crate::owner::{deletion, overdue};
 use crate::receipts::identity::Identity;
 use crate::replica::Freshness;
 use crate::state::{Documents, State};
@@ -230,11 +231,7 @@ impl Loads {
         call: &Call,
         (id, identity): (LoadId, Identity),
     ) -> Result<WriteOutcome, Failure> {
-        // The swap checks this too, but a refusal there would cost the load.
-        let head = self.tenure.context.host.until(call.deadline, self.tenure.head.lock()).await;
-        let head = head.map_err(|_| unavailable("the namespace's head is being changed"))?;
-        let room = check_room(&self.tenure, &head.head);
-        drop(head);
+        let room = self.make_room(id, call.deadline).await;
         let (now, approved) = (self.tenure.context.host.now(), Mutex::new(None));
         let allowed = |state: &State| {
             state.properties.check_writable()?;
@@ -262,6 +259,20 @@ impl Loads {
             self.tenure.replica.start_warming();
         }
         Ok(outcome)
+    }
+
+    /// What a load replaces is kept for undoing, on the same conditions as what is deleted.
+    async fn make_room(&self, id: LoadId, deadline: Instant) -> Result<(), Error> {
+        let tenure = &self.tenure;
+        let replaces = self.with(id, |load| Ok(load.terms.replaces))?;
+        if replaces {
+            Box::pin(deletion::prepare(tenure, deadline)).await?;
+        }
+        let saved = tenure.context.host.until(deadline, tenure.head.lock()).await;
+        let head = &saved.map_err(|_| unavailable("the namespace's head is being changed"))?.head;
+        // The swap checks this too, but a refusal there would cost the load.
+        check_room(tenure, head)?;
+        if replaces { overdue::check_deletion(tenure, head) } else { Ok(()) }
     }
 
     /// Gives a load up, if it is there.

@@ -9,12 +9,13 @@ use freshet_model::request::{LoadId, LoadRefusal, LoadStatus, LoadTerms};
 use super::build::Builder;
 use super::draft::Draft;
 use crate::owner::collect::Output;
+use crate::owner::copy::choice::MAX_RESEND_WAIT;
 
 /// Only one can commit. Beyond this many, the one that was used least lately makes way.
 const MAX_LOADS: usize = 4;
 
 /// How long a load waits for its client to come back: a quarter of the time for collecting, within these bounds.
-const MIN_PATIENCE: Duration = Duration::from_secs(60);
+const MIN_PATIENCE: Duration = MAX_RESEND_WAIT;
 const MAX_PATIENCE: Duration = Duration::from_secs(600);
 
 pub(super) struct Load {

@@ -1,0 +1,200 @@
+//! `freshet import` as a bulk load: when it is one, and what becomes of it amid writers, deletions and failures.
+
+use serde_json::{Value, json};
+
+use crate::access::{Tenants, send};
+use crate::fixture::{Cluster, Folder, gauge, until_true};
+use crate::import_export::{exported, save};
+use crate::proxy::{Forgery, Proxy};
+use crate::table::Table;
+use crate::tool::{tool, tool_with_input};
+
+/// So many rows go one at a time that the load is still running when a test acts.
+const SLOWLY: &str = "--batch-bytes 1 --concurrency 1";
+
+fn lines(rows: impl IntoIterator<Item = Value>) -> String {
+    rows.into_iter().map(|row| format!("{row}\n")).collect()
+}
+
+fn numbered(version: u64) -> String {
+    lines((0..1_500).map(|id| json!({"id": id, "version": version})))
+}
+
+/// Waits until a load of `m` has staged some parts.
+async fn until_staged(cluster: &Cluster) {
+    let before = cluster.stored_bytes("m").await;
+    until_true("parts are staged", async || cluster.stored_bytes("m").await > before + 2_000).await;
+}
+
+async fn write(cluster: &Cluster, body: Value) {
+    Table::new("m", 0).write(&cluster.client(0), &body).await;
+}
+
+#[tokio::test]
+async fn a_load_gives_what_the_log_gives_whatever_repeats_or_widens() {
+    let (cluster, folder) =
+        (Cluster::start(2, &["--backlog-limit", "256KiB"]).await, Folder::new());
+    let row = |n: u64| {
+        let weight = if n == 2_500 { json!(0.5) } else { json!(n) };
+        let tags = if n < 900 { json!([]) } else { json!(["a"]) };
+        json!({"id": n * 7 % 1_700, "vector": [1, n], "weight": weight, "tags": tags, format!("c{}", n / 1_000): n})
+    };
+    save(&folder, "a.ndjson", lines((0..2_000).map(row)));
+    save(&folder, "b.ndjson", lines((2_000..4_000).map(row)));
+    let flags =
+        format!("{} --metric euclidean_squared --batch-bytes 9000", folder.0.path().display());
+    for way in ["load", "log"] {
+        let ran = tool(&cluster, &format!("import {way} {flags} --via {way}")).await.ok();
+        assert!(
+            ran.stderr.contains("imported 4,000 rows") && ran.stderr.contains("at least 2300"),
+            "{ran:?}"
+        );
+    }
+    assert_eq!(exported(&cluster, "load").await, exported(&cluster, "log").await);
+    tool(&cluster, "verify").await.ok();
+    tool(&cluster, &format!("import load {flags} --via load")).await.failed("has rows");
+}
+
+#[tokio::test]
+async fn a_large_import_is_a_load_by_default_and_goes_through_the_log_if_another_writes() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let rows = (0..340).map(|id| json!({"id": id, "meta": {"text": "x".repeat(100_000)}}));
+    let path = save(&folder, "rows.ndjson", lines(rows));
+    tool(&cluster, &format!("import alone {path}")).await.ok();
+    let loads = r#"freshet_jobs_total{work="load",outcome="done"}"#;
+    assert!(gauge(&cluster.client(0), loads).await > Some(0.0));
+
+    let other = async {
+        until_staged(&cluster).await;
+        write(&cluster, json!({"upsert_rows": [{"id": 1_000}]})).await;
+    };
+    let import = format!("import m {path} --batch-bytes 400000 --concurrency 1");
+    let (ran, ()) = tokio::join!(tool(&cluster, &import), other);
+    assert!(ran.ok().stderr.contains("through the log instead"));
+    assert_eq!(Table::new("m", 0).metadata(&cluster.client(0)).await["approx_row_count"], 341);
+}
+
+#[tokio::test]
+async fn a_load_that_was_killed_is_taken_up_unless_its_input_has_changed() {
+    for version in [1, 2] {
+        let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+        let import = format!("import m {} --via load", save(&folder, "rows.ndjson", numbered(1)));
+        let slowly = format!("{import} {SLOWLY}");
+        tokio::select! {
+            biased;
+            () = until_staged(&cluster) => {}
+            ran = tool(&cluster, &slowly) => panic!("it was not killed: {ran:?}"),
+        }
+        save(&folder, "rows.ndjson", numbered(version));
+        let ran = tool(&cluster, &format!("{import} --batch-bytes 1")).await.ok();
+        assert!(ran.stderr.contains("going on with a load"), "{ran:?}");
+        assert_eq!(ran.stderr.contains("the input has changed"), version == 2, "{ran:?}");
+        assert_eq!(lines(exported(&cluster, "m").await.1), numbered(version));
+    }
+}
+
+#[tokio::test]
+async fn a_replacement_takes_all_of_the_rows_and_the_schema_or_changes_nothing() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    write(&cluster, json!({"upsert_rows": [{"id": "a", "version": "first"}]})).await;
+    let before = exported(&cluster, "m").await;
+    let bad = numbered(1) + &lines([json!({"id": 9, "version": "last"})]);
+    tool_with_input(&cluster, "import m - --replace --batch-bytes 999", &bad)
+        .await
+        .failed("has type");
+    tool_with_input(&cluster, "import m - --replace", "\n").await.failed("has no rows");
+    assert_eq!(exported(&cluster, "m").await, before);
+
+    let import = format!("import m {} --replace", save(&folder, "rows.ndjson", numbered(1)));
+    let other = async {
+        until_staged(&cluster).await;
+        write(&cluster, json!({"upsert_rows": [{"id": "b"}]})).await;
+    };
+    let slowly = format!("{import} {SLOWLY}");
+    tokio::join!(tool(&cluster, &slowly), other).0.failed("has been written to");
+    assert_eq!(exported(&cluster, "m").await.1.len(), 2);
+    tool(&cluster, &import).await.ok();
+    assert_eq!(lines(exported(&cluster, "m").await.1), numbered(1));
+}
+
+#[tokio::test]
+async fn a_load_begins_again_after_its_owner_is_killed() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let path = save(&folder, "rows.ndjson", numbered(1));
+    let import = format!("import m {path} --via load --batch-bytes 100 --concurrency 1");
+    let failure = async {
+        until_staged(&cluster).await;
+        cluster.restart_nodes(|_| {}).await;
+    };
+    let (ran, ()) = tokio::join!(tool(&cluster, &import), failure);
+    assert!(ran.ok().stderr.contains("beginning again"));
+    assert_eq!(lines(exported(&cluster, "m").await.1), numbered(1));
+}
+
+#[tokio::test]
+async fn a_load_keeps_to_the_rights_and_the_quotas_of_its_key() {
+    let tenants = Tenants::start().await;
+    let limits = "--no-delete --max-namespaces 1 --max-namespace-bytes 100";
+    let acme = tenants
+        .client(0, &tenants.mint(&format!("acme --access write --prefix acme- {limits}")).await);
+    let reader = tenants.client(0, &tenants.mint("reader --access read --prefix acme-").await);
+    let post = async |client, name: &str, body: Value| {
+        let reply =
+            send(client, "POST", &format!("/v2/namespaces/{name}"), &body.to_string()).await;
+        (reply.status, serde_json::from_slice::<Value>(&reply.body).unwrap())
+    };
+    let begin = json!({"load": {"step": "begin"}});
+    assert_eq!(post(&reader, "acme-a", begin.clone()).await.0, 403);
+    assert_eq!(post(&acme, "rival-a", begin.clone()).await.0, 403);
+    assert_eq!(
+        post(&acme, "acme-a", json!({"load": {"step": "begin", "replace": true}})).await.0,
+        403
+    );
+
+    let mut commits = Vec::new();
+    for name in ["acme-a", "acme-b"] {
+        let id = post(&acme, name, begin.clone()).await.1["load"]["id"].take();
+        let part = |at: u64| {
+            let step = json!({"step": "stage", "id": id, "start": at, "end": at + 1});
+            json!({"load": step, "upsert_rows": [{"id": at, "text": "x".repeat(200)}]})
+        };
+        assert_eq!(post(&acme, name, part(0)).await.0, 200);
+        assert!(post(&acme, name, part(1)).await.1.to_string().contains("max_namespace_bytes"));
+        let finish = json!({"load": {"step": "finish", "id": id, "end": 1}});
+        until_true("it is indexed", async || {
+            post(&acme, name, finish.clone()).await.1["load"]["ready"] == true
+        })
+        .await;
+        commits.push(json!({"load": {"step": "commit", "id": id}}));
+    }
+    let (status, reply) = post(&acme, "acme-a", commits[0].clone()).await;
+    assert_eq!((status, &reply["billing"]["billable_logical_bytes_written"]), (200, &json!(208)));
+    assert!(
+        post(&acme, "acme-b", commits[1].clone()).await.1.to_string().contains("max_namespaces")
+    );
+}
+
+#[tokio::test]
+async fn an_exported_null_vector_is_not_embedded_but_a_dropped_one_is() {
+    let (folder, store) = (Folder::new(), crate::server::Server::start().await);
+    let model = Proxy::start(&store.at("models").endpoint).await;
+    let body = r#"{"data": [{"index": 0, "embedding": [1, 2]}]}"#;
+    model.forge("POST /embed", Forgery { status: 200, headers: "", body });
+    let models =
+        save(&folder, "models.toml", format!("[embedding.small]\nurl = \"{}/embed\"\n", model.url));
+    let cluster = Cluster::start(1, &["--models", &models]).await;
+    let schema = json!({"text": {"type": "string", "embed": "small"}});
+    write(&cluster, json!({"upsert_rows": [{"id": 1, "text": "a"}], "schema": schema})).await;
+    let embedded = exported(&cluster, "m").await;
+    let path = save(&folder, "m.ndjson", tool(&cluster, "export m").await.ok().stdout);
+    write(&cluster, json!({"patch_rows": [{"id": 1, "embed_text": null}]})).await;
+    let (text, original) =
+        (tool(&cluster, "export m").await.ok().stdout, exported(&cluster, "m").await);
+    assert_ne!(original, embedded);
+    for way in ["log", "load"] {
+        tool_with_input(&cluster, &format!("import {way} - --via {way}"), &text).await.ok();
+        assert_eq!(exported(&cluster, way).await, original);
+    }
+    tool(&cluster, &format!("import anew {path} --drop-column embed_text")).await.ok();
+    assert_eq!(exported(&cluster, "anew").await.1, embedded.1);
+}
