@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 703: 1 open, 1 partly fixed, 32 limit, 655 fixed, 11 withdrawn, 3 refuted.
+There are 703: 1 open, 1 partly fixed, 31 limit, 656 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -30,7 +30,6 @@ There are 703: 1 open, 1 partly fixed, 32 limit, 655 fixed, 11 withdrawn, 3 refu
 | [woken_router_refuses_new_write](woken_router_refuses_new_write.md) | limit | lost service | A router that has just woken from a freeze can refuse a new write with a 503 |
 | [carried_backup_keeps_deleted_rows](carried_backup_keeps_deleted_rows.md) | limit | broken promise | A namespace that backups carry forward keeps its deleted rows there |
 | [followers_need_the_owner](followers_need_the_owner.md) | limit | broken promise | Without their owner, followers read the bucket and cannot answer every query |
-| [import_embeds_null_vector](import_embeds_null_vector.md) | limit | broken promise | An import embeds a row whose vector was null |
 | [limits_overshot](limits_overshot.md) | limit | broken promise | Limits on namespaces can be overshot |
 | [long_queries_are_held](long_queries_are_held.md) | limit | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [pins_move_together](pins_move_together.md) | limit | broken promise | Pins that move to one node pass a key's limit |
@@ -627,6 +626,7 @@ There are 703: 1 open, 1 partly fixed, 32 limit, 655 fixed, 11 withdrawn, 3 refu
 | [full_folder_stops_keep](full_folder_stops_keep.md) | fixed | broken promise | One refused file stopped `--keep` |
 | [fuzz_evidence](fuzz_evidence.md) | fixed | broken promise | A failure of the fuzz tests left neither its seed nor its output behind |
 | [guide_loses_its_indexer](guide_loses_its_indexer.md) | fixed | broken promise | The operations guide's first commands could start a cluster with no indexer |
+| [import_embeds_null_vector](import_embeds_null_vector.md) | fixed | broken promise | An import embeds a row whose vector was null |
 | [import_keeps_dropped_column](import_keeps_dropped_column.md) | fixed | broken promise | A misspelt `--drop-column` failed an import of NDJSON only after the column was in |
 | [import_metric_drops_recall_target](import_metric_drops_recall_target.md) | fixed | broken promise | `--metric` made an import discard a recall target |
 | [large_catalog_is_not_fenced](large_catalog_is_not_fenced.md) | fixed | broken promise | In a folder, a command that had lost its lock still rewrote a large catalog |
