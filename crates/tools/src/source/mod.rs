@@ -18,6 +18,7 @@ use freshet_model::request::VECTOR;
 use indicatif::ProgressBar;
 use serde_json::value::to_raw_value;
 
+use self::ahead::ahead;
 use self::files::{File, Format};
 pub use self::npy::Npy;
 use self::partition::Partition;
@@ -26,7 +27,8 @@ pub(crate) use self::record::{
     Source, is_vector, is_vector_type, significant_digits, vector_declaration,
 };
 use self::record::{
-    Reader, check_columns, check_is_plain_file, encode_vector, reading, repeated_column,
+    Reader, check_columns, check_is_plain_file, encode_vector, reading, record_bytes,
+    repeated_column,
 };
 
 /// The flags that say what to read.
@@ -108,6 +110,10 @@ impl Input {
         };
         for name in &self.vector_column {
             source.implied.insert(name.clone(), vector_declaration());
+        }
+        // The rows of a pipe must not wait for later ones.
+        if self.can_be_read_again() {
+            source.records = Box::new(ahead(source.records, record_bytes));
         }
         Ok(source)
     }

@@ -19,6 +19,11 @@ pub(crate) const EXPORT_FAILED: &str = "The export failed here, and this file is
 /// One row's values as JSON text, which keeps every number as it was written.
 pub(crate) type Record = BTreeMap<String, Box<RawValue>>;
 
+/// That of its values.
+pub(super) fn record_bytes(record: &Record) -> usize {
+    record.values().map(|value| value.get().len()).sum()
+}
+
 /// Declarations by attribute, as the API takes them.
 pub(crate) type Declarations = Map<String, Value>;
 

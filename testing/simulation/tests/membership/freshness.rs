@@ -7,12 +7,7 @@ use freshet_simulation::world::{Place, Verb};
 use super::*;
 
 impl Members {
-    async fn prove(
-        &self,
-        address: usize,
-        me: Incarnation,
-        wait: Duration,
-    ) -> Result<(), NoProof> {
+    async fn prove(&self, address: usize, me: Incarnation, wait: Duration) -> Result<(), NoProof> {
         let (host, cluster) = (self.processes[&address].computer.host(), self.cluster(address));
         let (cluster, deadline) = (cluster.clone(), host.now() + wait);
         host.spawn(async move { cluster.prove(me, deadline).await }).await

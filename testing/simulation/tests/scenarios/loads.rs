@@ -177,8 +177,11 @@ fn a_lost_part_fails_its_load() {
         let load = Load::begin(client, NAME, json!({})).await.unwrap();
         load.stage(1, &parts[1]).await.unwrap();
         let key = storage.objects.contents().into_keys().find(|it| it.contains("/staged/"));
-        storage.overwrite_one(&key.unwrap(), None);
+        // Otherwise a hedged PUT could bring it back.
+        sleep(ms(2_000)).await;
+        storage.overwrite_one(key.as_ref().unwrap(), None);
         load.stage(0, &parts[0]).await.unwrap();
+        assert_eq!(storage.read(&key.unwrap()), None);
         assert_eq!(load.finish(2).await, refused(LoadRefusal::Failed));
         leaves_nothing(client).await;
     });

@@ -22,7 +22,7 @@ const MAX_WAITING_PARTS: usize = 1024;
 const MAX_RUN_PARTS: usize = 1024;
 /// A run is this share of the load so far. So a small load has many indexers at work and a short wait for its last
 /// segment, while a large one needs few merges afterwards.
-const RUN_DIVISOR: u64 = 8;
+const RUN_DIVISOR: u64 = 16;
 
 /// The size of some rows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -245,16 +245,20 @@ impl<O> Draft<O> {
         Some(Run { parts, measure, schema: self.schema.clone()? }).filter(|_| count > 0)
     }
 
-    /// Allows no parts beyond `end`. The first time, it gives the last run, if there is one, and the final schema.
-    pub fn close(&mut self, end: u64) -> Result<Option<(Option<Run<O>>, Arc<Schema>)>, Error> {
+    /// The parts that are too few for a full run.
+    pub fn take_last_run(&mut self) -> Option<Run<O>> {
+        self.cut(self.loose.len())
+    }
+
+    /// Allows no parts beyond `end`. The first time, it gives the final schema.
+    pub fn close(&mut self, end: u64) -> Result<Option<Arc<Schema>>, Error> {
         if end != self.end || !self.waiting.is_empty() {
             refuse!("the load's parts adjoin up to {}, and do not end at {end}", self.end);
         }
         let Some(schema) = self.schema.clone().filter(|_| end > 0) else {
             refuse!("a load needs at least one part");
         };
-        let is_first = !std::mem::replace(&mut self.is_closed, true);
-        Ok(is_first.then(|| (self.cut(self.loose.len()), schema)))
+        Ok((!std::mem::replace(&mut self.is_closed, true)).then_some(schema))
     }
 
     /// Forgets all beyond the adjoining parts. False if another client cannot go on from there, since it could not tell
@@ -295,7 +299,8 @@ mod tests {
         add(&mut draft, 0..1).unwrap();
         add(&mut draft, 3..5).unwrap();
         assert_eq!(draft.take_run(LIMITS).unwrap().parts, [0, 1, 3]);
-        assert_eq!(draft.close(6).unwrap().unwrap().0.unwrap().parts, [5]);
+        assert!(draft.close(6).unwrap().is_some());
+        assert_eq!(draft.take_last_run().unwrap().parts, [5]);
         assert!(draft.close(6).unwrap().is_none());
         assert_eq!(draft.total().rows, 4);
     }

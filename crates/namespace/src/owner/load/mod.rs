@@ -214,8 +214,8 @@ impl Loads {
     /// Has the last parts indexed, which must reach exactly to `end`, and waits a little for that.
     pub async fn finish(&self, id: LoadId, end: u64) -> Result<LoadStatus, Error> {
         let results = self.with(id, |load| {
-            if let Some((run, schema)) = load.draft.close(end)? {
-                run.into_iter().for_each(|run| load.builder.start(run));
+            if let Some(schema) = load.draft.close(end)? {
+                load.draft.take_last_run().into_iter().for_each(|run| load.builder.start(run));
                 load.builder.close(schema, load.draft.total());
             }
             Ok(load.builder.results())

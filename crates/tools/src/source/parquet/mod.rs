@@ -26,8 +26,7 @@ use serde_json::{Number, Value, json};
 
 use self::nested::is_repeated;
 use self::pages::WithoutEmptyPages;
-use self::vectors::{NOT_ONLY_NUMBERS, VectorColumn};
-use super::ahead::ahead;
+use self::vectors::{NOT_ONLY_NUMBERS, VectorColumn, with_vectors};
 use super::record::{
     Declarations, Reader, Record, Source, check_columns, encode_vector, is_vector, reading,
     significant_digits, vector_declaration,
@@ -158,32 +157,6 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
     // A survey reads no row, and so starts no thread.
     let records = std::iter::once_with(move || with_vectors(records, apart, row_count)).flatten();
     Ok(Source { implied, records: Box::new(records) })
-}
-
-/// Gives `records` the vectors that are read apart. The rows, each column of vectors and its encoding have a thread each.
-fn with_vectors(
-    records: impl Iterator<Item = Result<Record>> + Send + 'static,
-    columns: Vec<(String, VectorColumn)>,
-    row_count: u64,
-) -> impl Iterator<Item = Result<Record>> + Send {
-    let mut columns = Vec::from_iter(columns.into_iter().map(|(name, mut column)| {
-        let vectors = (0..row_count).map(move |_| Ok(column.read()?.map(<[f32]>::to_vec)));
-        let vectors = ahead(vectors, |it| it.as_deref().map_or(0, size_of_val));
-        let encode = |it: Option<Vec<f32>>| {
-            it.map_or(Ok(RawValue::NULL.to_owned()), |it| encode_vector(&it))
-        };
-        (name, ahead(vectors.map(move |it| it.and_then(encode)), |it| it.get().len()))
-    }));
-    let records = ahead(records, |record| record.values().map(|it| it.get().len()).sum());
-    records.zip(1u64..).map(move |(record, number)| {
-        let mut record = record?;
-        for (name, vectors) in &mut columns {
-            let vector = vectors.next().context("the column ends early").flatten();
-            let vector = vector.with_context(|| format!("row {number}: column `{name}`"))?;
-            record.insert(name.clone(), vector);
-        }
-        Ok(record)
-    })
 }
 
 /// The part of `group` that is read. Adds the name of each field that it meets, and each of its columns.

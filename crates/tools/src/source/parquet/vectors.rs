@@ -9,8 +9,11 @@ use parquet::basic::Type as Physical;
 use parquet::column::reader::ColumnReader;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::SchemaDescriptor;
+use serde_json::value::RawValue;
 
 use super::pages::WithoutEmptyPages;
+use crate::source::ahead::ahead;
+use crate::source::record::{Record, encode_vector, record_bytes};
 
 pub(super) const NOT_ONLY_NUMBERS: &str = "a vector must hold only numbers";
 
@@ -94,6 +97,32 @@ impl VectorColumn {
         }
         Ok(Some(floats))
     }
+}
+
+/// Gives `records` the vectors that are read apart. The rows, each column of vectors and its encoding have a thread each.
+pub(super) fn with_vectors(
+    records: impl Iterator<Item = Result<Record>> + Send + 'static,
+    columns: Vec<(String, VectorColumn)>,
+    row_count: u64,
+) -> impl Iterator<Item = Result<Record>> + Send {
+    let mut columns = Vec::from_iter(columns.into_iter().map(|(name, mut column)| {
+        let vectors = (0..row_count).map(move |_| Ok(column.read()?.map(<[f32]>::to_vec)));
+        let vectors = ahead(vectors, |it| it.as_deref().map_or(0, size_of_val));
+        let encode = |it: Option<Vec<f32>>| {
+            it.map_or(Ok(RawValue::NULL.to_owned()), |it| encode_vector(&it))
+        };
+        (name, ahead(vectors.map(move |it| it.and_then(encode)), |it| it.get().len()))
+    }));
+    let records = ahead(records, record_bytes);
+    records.zip(1u64..).map(move |(record, number)| {
+        let mut record = record?;
+        for (name, vectors) in &mut columns {
+            let vector = vectors.next().context("the column ends early").flatten();
+            let vector = vector.with_context(|| format!("row {number}: column `{name}`"))?;
+            record.insert(name.clone(), vector);
+        }
+        Ok(record)
+    })
 }
 
 #[cfg(test)]
