@@ -60,6 +60,7 @@ The testers and reviewers that these pages mention were language models.
 - [What ingestion costs, and folding small tails late](late-folds.md)
 - [A budget of PUTs for many busy namespaces](put-budget.md)
 - [Bulk loads: merging postings, and what bounds one namespace](bulk-loads.md)
+- [Bulk loads that bypass the log](loads-past-the-log.md)
 - [Cheaper ingestion](cheaper-ingestion.md)
 - [Hiding overwritten and deleted rows](hiding-rows.md)
 - [Collection](collection.md)

@@ -118,10 +118,26 @@ async fn a_replacement_takes_all_of_the_rows_and_the_schema_or_changes_nothing()
 }
 
 #[tokio::test]
+async fn an_erasure_finds_a_first_load_and_ends_it() {
+    let cluster = Cluster::start(1, &["--grace", "1s", "--purge-within", "20s"]).await;
+    let folder = Folder::new();
+    let import =
+        format!("import m {} --via load {SLOWLY}", save(&folder, "rows.ndjson", numbered(1)));
+    let erasure = async {
+        until_staged(&cluster).await;
+        tool(&cluster, "erase --prefix m").await.ok()
+    };
+    let (imported, erased) = tokio::join!(tool(&cluster, &import), erasure);
+    imported.failed("deleted or purged");
+    assert!(erased.stdout.contains("erased m"), "{erased:?}");
+    assert!(cluster.objects("namespaces/m/staged/").await.unwrap().is_empty());
+}
+
+#[tokio::test]
 async fn a_load_begins_again_after_its_owner_is_killed() {
     let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
     let path = save(&folder, "rows.ndjson", numbered(1));
-    let import = format!("import m {path} --via load --batch-bytes 100 --concurrency 1");
+    let import = format!("import m {path} --via load --batch-bytes 400 --concurrency 1");
     let failure = async {
         until_staged(&cluster).await;
         cluster.restart_nodes(|_| {}).await;
@@ -168,7 +184,12 @@ async fn a_load_keeps_to_the_rights_and_the_quotas_of_its_key() {
         commits.push(json!({"load": {"step": "commit", "id": id}}));
     }
     let (status, reply) = post(&acme, "acme-a", commits[0].clone()).await;
-    assert_eq!((status, &reply["billing"]["billable_logical_bytes_written"]), (200, &json!(208)));
+    let rival = tenants.client(0, &tenants.mint("rival --access write --prefix rival-").await);
+    let same = json!({"upsert_rows": [{"id": 0, "text": "x".repeat(200)}]});
+    assert_eq!(
+        (status, &reply["billing"]),
+        (200, &post(&rival, "rival-a", same).await.1["billing"])
+    );
     assert!(
         post(&acme, "acme-b", commits[1].clone()).await.1.to_string().contains("max_namespaces")
     );

@@ -14,6 +14,7 @@ use freshet_ownership::Background;
 use freshet_storage::receipts::Refusal;
 
 use super::embedding::Embedder;
+use super::load::Loading;
 use super::{Owner, Work};
 use crate::endpoint::Operation;
 use crate::facts::Facts;
@@ -42,7 +43,7 @@ impl Owner {
         facts.is_charged = payer.is_some();
         let call = &Call { held_bytes: parsed.request_bytes(), payer, ..work.call.clone() };
         if let api::Write::Load(step) = write {
-            return apart(|| self.load((work, call), step, facts)).await;
+            return apart(|| Loading { owner: self, work, call }.answer(step, facts)).await;
         }
         let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
         let refusal =

@@ -3,19 +3,16 @@
 //! The node keeps what it has been sent, and a digest of that. So a later run needs no notes of its own: it reads the
 //! same files, and sends only what follows, if the digests agree.
 
-use std::ops::Range;
-
 use anyhow::{Context, Result, bail};
 use freshet_model::Name;
 use freshet_model::request::{LoadRefusal, format_datetime};
 use indicatif::{HumanCount, ProgressBar};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use xxhash_rust::xxh3::Xxh3;
 
 use super::one::{Import, Rows};
-use super::preamble;
-use crate::remote::{NOT_A_NODE, Remote, accepted, json_of};
+use super::parts::{Diverged, Parts, answer};
+use crate::remote::{NOT_A_NODE, Remote};
 
 /// A load begins again whenever its namespace changes owner, up to so many times in all.
 const MAX_ATTEMPTS: usize = 5;
@@ -40,11 +37,6 @@ pub(super) struct Count {
 #[error("beginning a bulk load")]
 pub(super) struct NotBegun;
 
-/// What the node has kept of an earlier run is not the start of this input.
-#[derive(Debug, thiserror::Error)]
-#[error("the input has changed since the load that was taken up")]
-struct Diverged;
-
 #[derive(Deserialize)]
 struct Status {
     id: String,
@@ -56,17 +48,8 @@ struct Status {
     ready: bool,
 }
 
-/// Makes one step, and keeps the kind of a refusal.
 async fn step(remote: &Remote, name: &Name, step: Value) -> Result<Value> {
     answer(remote.write(name, json!({"load": step}).to_string().into()).await?)
-}
-
-fn answer(reply: freshet_client::Reply) -> Result<Value> {
-    let mut body = json_of(&reply);
-    match LoadRefusal::ALL.into_iter().find(|it| body["error"] == it.to_string()) {
-        Some(refusal) => Err(refusal.into()),
-        None => accepted(reply).map(|_| body["load"].take()),
-    }
 }
 
 fn status(load: Value) -> Result<Status> {
@@ -118,7 +101,8 @@ async fn send_all(
     bar: &ProgressBar,
 ) -> Result<Count> {
     let (remote, name, id, since) = (import.remote, import.name, begun.id.clone(), begun.since);
-    let mut sender = import.sender_to(rows, Some(Parts::after(begun)))?;
+    let mut sender =
+        import.sender_to(rows, Some(Parts::after(begun.id, begun.end, begun.digest)))?;
     while sender.advance().await? {
         let (rows, resends) = (HumanCount(sender.done_rows), remote.resends());
         bar.set_message(format!("{rows} rows staged, {resends} requests resent"));
@@ -149,98 +133,4 @@ async fn send_all(
         bar.suspend(|| eprintln!("while the old rows are kept, a copy `as_of` {time} has them"));
     }
     Ok(Count { rows: sender.done_rows, repeats: sender.repeats })
-}
-
-/// Gives each batch its place in a load: one unit for each row, and one more, since it may have none.
-pub(super) struct Parts {
-    id: String,
-    next: u64,
-    hasher: Xxh3,
-    /// The end and the digest of what the node has already, until the input has been shown to agree.
-    kept: Option<(u64, Option<String>)>,
-}
-
-/// A batch's place.
-pub(super) struct Place {
-    id: String,
-    span: Range<u64>,
-    digest: Option<String>,
-}
-
-impl Parts {
-    fn after(Status { id, end, digest, .. }: Status) -> Self {
-        Self { id, next: 0, hasher: Xxh3::new(), kept: (end > 0).then_some((end, digest)) }
-    }
-
-    /// `None` if the node has this batch, whose body begins with `start`.
-    pub fn place(&mut self, start: &str, rows: &[String]) -> Result<Option<Place>> {
-        self.hasher.update(start.as_bytes());
-        rows.iter().for_each(|row| self.hasher.update(row.as_bytes()));
-        let span = self.next..self.next + rows.len() as u64 + 1;
-        let digest = Some(format!("{:032x}", self.hasher.digest128()));
-        self.next = span.end;
-        match &self.kept {
-            None => return Ok(Some(Place { id: self.id.clone(), span, digest })),
-            Some((end, _)) if span.end < *end => {}
-            Some(kept) if *kept == (span.end, digest) => self.kept = None,
-            Some(_) => bail!(Diverged),
-        }
-        Ok(None)
-    }
-
-    /// Where the input has ended.
-    fn end(&self) -> Result<u64> {
-        if self.kept.is_some() { Err(Diverged.into()) } else { Ok(self.next) }
-    }
-}
-
-/// Rows that are too much for one request go in halves.
-pub(super) async fn stage(
-    remote: &Remote,
-    name: &Name,
-    Place { id, span, digest }: Place,
-    (start, rows): (&str, &[String]),
-) -> Result<()> {
-    let step =
-        json!({"step": "stage", "id": id, "start": span.start, "end": span.end, "digest": digest});
-    let reply =
-        remote.write(name, preamble::body(&format!(r#"{start},"load":{step}"#), rows)).await?;
-    if reply.status != 413 || rows.len() < 2 {
-        return answer(reply).map(drop);
-    }
-    let (first, second) = rows.split_at(rows.len() / 2);
-    let middle = span.start + first.len() as u64;
-    let place = Place { id: id.clone(), span: span.start..middle, digest: None };
-    Box::pin(stage(remote, name, place, (start, first))).await?;
-    Box::pin(stage(remote, name, Place { id, span: middle..span.end, digest }, (start, second)))
-        .await
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Which of `batches` are sent to a node that has `kept` so much, and where the last ends with what digest.
-    fn sent(
-        kept: (u64, Option<String>),
-        batches: &[&str],
-    ) -> Result<(usize, (u64, Option<String>))> {
-        let kept = Some(kept).filter(|(end, _)| *end > 0);
-        let mut parts = Parts { id: String::new(), next: 0, hasher: Xxh3::new(), kept };
-        let mut places = Vec::new();
-        for batch in batches {
-            places.extend(parts.place("{", &Vec::from_iter(batch.chars().map(String::from)))?);
-        }
-        Ok((places.len(), (parts.end()?, places.pop().and_then(|it| it.digest))))
-    }
-
-    #[test]
-    fn a_later_run_sends_only_what_follows_the_same_input() {
-        let (_, kept) = sent((0, None), &["ab", "c"]).unwrap();
-        assert_eq!(sent(kept.clone(), &["ab", "c", "de"]).unwrap().0, 1);
-        assert_eq!(sent(kept.clone(), &["ab", "c"]).unwrap().0, 0);
-        for other in [&["ab"][..], &["ax", "c", "de"], &["ab", "cd"], &["a", "bc"]] {
-            assert!(sent(kept.clone(), other).unwrap_err().is::<Diverged>(), "{other:?}");
-        }
-    }
 }

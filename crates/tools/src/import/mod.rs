@@ -11,6 +11,7 @@ mod dry_run;
 mod load;
 mod many;
 mod one;
+mod parts;
 mod preamble;
 mod sender;
 mod shared_types;

@@ -7,7 +7,7 @@ use tokio::sync::mpsc;
 
 use super::batch::{Batch, Batcher, Ids};
 use super::dry_run;
-use super::load::Parts;
+use super::parts::Parts;
 use super::preamble::{Preamble, overlay, parse_schema};
 use super::sender::Sender;
 use super::types::is_unknown;

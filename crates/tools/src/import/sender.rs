@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::batch::Batch;
-use super::load::{self, Parts, Place};
+use super::parts::{self, Parts, Place};
 use super::preamble::{self, Preamble, overlay};
 use crate::remote::{Remote, accepted};
 
@@ -115,7 +115,7 @@ impl Sender {
         let (bytes, began) = (self.bytes_with(&batch), Instant::now());
         let task = tokio::spawn(async move {
             match place {
-                Some(place) => load::stage(&remote, &name, place, (&start, &sent.rows)).await?,
+                Some(place) => parts::stage(&remote, &name, place, (&start, &sent.rows)).await?,
                 None => write(&remote, &name, &start, &sent.rows).await?,
             }
             Ok((bytes as f64 * TIME_IN_FLIGHT.div_duration_f64(began.elapsed())) as u64)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::{Backoff, Task};
+use freshet_model::request::LoadRefusal;
 use freshet_model::{Affected, Error, Properties, Schema, WriteOutcome};
 use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::head::Contents;
@@ -119,8 +120,10 @@ impl Builder {
     /// Refuses a further part, if there is no room for its run.
     pub fn check_room(&self) -> Result<(), Error> {
         if self.jobs.len() >= MAX_RUNS {
-            let advice = "give the indexers more --memory, or write the rest afterwards";
-            return Err(Error::Invalid(format!("a load may have {MAX_RUNS} segments: {advice}")));
+            let (name, advice) = (&self.site.tenure.name, "give the indexers more --memory");
+            tracing::warn!(namespace = %name, advice, "a bulk load has too many segments");
+            self.site.results.0.send_modify(|progress| progress.has_failed = true);
+            return Err(LoadRefusal::Failed.into());
         }
         if self.jobs.len() - self.site.results.0.borrow().built_runs >= MAX_UNBUILT_RUNS {
             let reason = "the load is too far ahead of its indexers".into();
