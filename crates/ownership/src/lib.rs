@@ -17,6 +17,7 @@ mod cleanup;
 mod controller;
 mod copy;
 mod follower_rpc;
+mod inventory;
 mod load;
 mod namespaces;
 mod overview;

@@ -6,6 +6,8 @@
 
 mod aggregate;
 mod binder;
+mod collapse;
+mod collapsing;
 mod computed;
 mod declaration;
 pub(crate) mod derived;
@@ -18,6 +20,7 @@ mod json;
 pub mod limits;
 mod literal;
 mod load;
+mod naming;
 mod new_attribute;
 mod overflow;
 mod pattern;
@@ -34,6 +37,8 @@ mod vector;
 mod write;
 
 pub use aggregate::{AggregateRequest, GroupKey, GroupRequest, PerGroup};
+pub use collapse::{Collapse, OWN_POINT};
+pub use collapsing::Collapsing;
 pub use computed::ComputeRequest;
 pub use declaration::{Declaration, DeclaredType, EmbedDeclaration};
 pub use embedding::{EMBED, EmbedTarget, Supplied, VectorSource};
@@ -41,9 +46,10 @@ pub use expression::{Expression, Operand, SelectRequest};
 pub use joint::JointSchema;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use load::{LoadId, LoadPart, LoadRefusal, LoadStatus, LoadStep, LoadTerms};
+pub use naming::{NamespaceKeys, put_namespace};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
-    Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,
+    Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery, Trim,
 };
 pub use row_text::{check_row_arrays, check_row_text};
 pub use score::ScoreRequest;

@@ -4,9 +4,10 @@
 //! the first for a failed one, while it was still serving. So one name has at most one opening or
 //! owner here at a time, and concurrent requests share an opening.
 
+mod early_claim;
 pub(crate) mod incoming_copy;
 pub(crate) mod intent;
-mod listing_check;
+pub(crate) mod listing_check;
 pub(crate) mod owned;
 pub(crate) mod passed_on;
 pub(crate) mod places;
@@ -14,6 +15,7 @@ pub(crate) mod released_heads;
 pub(crate) mod successors;
 pub(crate) mod sweep_order;
 mod unclaimed;
+mod wanted;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -42,7 +44,9 @@ use futures::future::Shared;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 
+use crate::inventory::{Finding, Inventory};
 use crate::placement::{Assignment, Entrances, Followed};
+use crate::registry::early_claim::{EarlyClaim, Read};
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::listing_check::Lister;
 use crate::registry::owned::Owned;
@@ -51,6 +55,7 @@ use crate::registry::places::{Places, Queue};
 use crate::registry::released_heads::ReleasedHeads;
 use crate::registry::successors::Successors;
 use crate::registry::sweep_order::SweepOrder;
+use crate::registry::wanted::Wanted;
 use crate::transfer::claim::{self, Aids, Facts};
 use crate::transfer::prepared::Prepared;
 use crate::transfer::unserved::UnservedClaims;
@@ -98,9 +103,11 @@ pub(crate) struct Registry {
     pub prepared: Prepared<Arrival>,
     pub successors: Successors,
     pub passed_on: PassedOn,
-    released_heads: ReleasedHeads,
-    lister: Arc<Lister>,
+    pub released_heads: ReleasedHeads,
+    pub inventory: Arc<Inventory>,
+    pub lister: Arc<Lister>,
     unserved: UnservedClaims,
+    pub wanted: Wanted,
     pub sweep_order: Mutex<SweepOrder>,
     pub places: Places,
     /// Brings the controller's next releases forward.
@@ -111,12 +118,13 @@ pub(crate) struct Registry {
 
 impl Registry {
     pub fn new(context: Context, upstream: fn(Weak<Self>) -> Arc<dyn Upstream>) -> Arc<Self> {
-        let context = Arc::new(context);
+        let (context, inventory) = (Arc::new(context), Arc::<Inventory>::default());
         Arc::new_cyclic(|registry| Self {
             followers: Followers::new(&context, upstream(registry.clone())),
             released_heads: ReleasedHeads::new(&context),
             entrances: Mutex::new(Entrances::new(context.settings.idle_release)),
-            lister: Lister::new(context.clone()),
+            lister: Lister::new(context.clone(), inventory.clone()),
+            inventory,
             places: Places::within(context.settings.max_open_namespaces),
             context,
             held: RwLock::default(),
@@ -127,6 +135,7 @@ impl Registry {
             successors: Successors::default(),
             passed_on: PassedOn::default(),
             unserved: UnservedClaims::default(),
+            wanted: Wanted::default(),
             sweep_order: Mutex::default(),
             nearly_full: Notify::new(),
             sweep_queue: Queue::default(),
@@ -310,7 +319,8 @@ impl Registry {
             return Err(unavailable("this node is short of memory").into());
         }
         // The openings that have begun must end first.
-        self.context.bucket.admit(Priority::Replay).map_err(unreachable)?;
+        let admitted = self.context.bucket.admit(Priority::Replay);
+        admitted.inspect_err(|_| self.open_later(name, intent)).map_err(unreachable)?;
         let (sender, receiver) = oneshot::channel();
         let (show, preview) = oneshot::channel();
         let (intent, preview) =
@@ -365,7 +375,7 @@ impl Registry {
             () = self.evicted(tenure.incarnation) => tenure.end(Ending::Untidy),
         }
         self.remove(&owned);
-        self.released_heads.note(owned.name(), &tenure.saved_head().await.head);
+        self.released_heads.note(owned.name(), &tenure.saved_head().await);
     }
 
     async fn evicted(&self, incarnation: Incarnation) {
@@ -382,9 +392,12 @@ impl Registry {
         if let Some(owned) = self.promote_prepared(name, None) {
             return Ok(owned);
         }
-        let read = async {
-            futures::try_join!(self.read_head(name), read_name_note(&context.bucket, name))
-        };
+        let (mut read, first_intent) = (self.read(name), intent.lock().clone());
+        match Box::pin(self.claim_early(name, first_intent, read.clone())).await {
+            EarlyClaim::Made(owner) => return Ok(Arc::new(Owned::new(owner?, None))),
+            EarlyClaim::Withdrawn => read = self.read(name),
+            EarlyClaim::NotMade => {}
+        }
         let (mut found, note) = tokio::select! {
             biased;
             () = self.prepared.accepted(name) => {
@@ -406,7 +419,7 @@ impl Registry {
         let head = found.as_ref().map_or(&unwritten, |saved| &saved.head);
         // Read only now, so that it includes the requests that joined while the head was read.
         let guess = intent.lock().guess.take();
-        let intent = intent.lock().clone();
+        let (joint_intent, intent) = (&intent, intent.lock().clone());
         let was_ours = self.released_heads.has(name, head);
         let guess = self.check_guess(name, guess.filter(|_| note == NameNote::Sound), head);
         if guess.as_ref().is_some_and(|it| it.spares_claim) {
@@ -422,9 +435,10 @@ impl Registry {
         let (view, now) = (context.cluster.view(), context.host.now());
         let facts = Facts::gather(head, &view, intent.may_claim, is_unwanted, now);
         let claim = claim::decide(facts).into_claim(name)?;
+        self.inventory.note(name, Finding::Used);
         // Before the swap, which forgets that owner, and before any of its log is read.
         if let Some((owner, Standing::Evicted)) = facts.owner {
-            self.fence(name, head, owner, intent.purpose).await?;
+            self.fence(name, head, owner, joint_intent).await?;
         }
         let lacks_floor = head.name.is_some() && head.stored.is_none();
         if lacks_floor {
@@ -454,7 +468,7 @@ impl Registry {
         }
         let receipts = intent.needs_receipts.then(|| EarlyReceipts::read(context, name, head));
         let (is_sweep, unserved) = (intent.has_traces, &self.unserved);
-        let aids = Aids { preview, listing: listing.as_ref(), is_sweep, unserved };
+        let aids = Aids { preview, listing: listing.as_ref(), is_sweep, unserved, verdict: None };
         let owner = claim::take(replica, held, found, claim, intent.purpose, aids).await?;
         let owner = owner.with_receipts(receipts.flatten());
         if let Some(listing) = listing {
@@ -470,12 +484,13 @@ impl Registry {
         name: &Name,
         head: &Head,
         owner: Incarnation,
-        purpose: Purpose,
+        intent: &Mutex<Intent>,
     ) -> Result<(), Failure> {
-        let context = &self.context;
+        let (context, purpose) = (&self.context, intent.lock().purpose);
         let fenced = Box::pin(context.cluster.fence(owner)).await;
         // The openings that waited together begin anew, so that a bucket which throttles can admit them in turn.
         if fenced.is_err() && Box::pin(context.cluster.await_evidence(owner)).await {
+            self.open_later(name, &intent.lock());
             return Err(unavailable("the namespace's last owner has only just been fenced").into());
         }
         if fenced.is_err() && purpose != Purpose::Write {
@@ -496,6 +511,11 @@ impl Registry {
     pub fn stand_in(&self, name: &Name) -> Option<Arc<Follower>> {
         let (follower, owner) = self.followed.read().stand_in(name)?;
         self.context.cluster.view().roster.sponsorship(owner).map(|_| follower)
+    }
+
+    fn read<'a>(&'a self, name: &'a Name) -> Read<'a> {
+        let note = read_name_note(&self.context.bucket, name);
+        futures::future::try_join(self.read_head(name), note).boxed().shared()
     }
 
     /// If the head shows a handover to this node, a last owner with a lease may still be answering. So this

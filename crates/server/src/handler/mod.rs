@@ -17,8 +17,8 @@ use freshet_api as api;
 use freshet_cluster::{Cluster, Incarnation, Standing};
 use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, apart};
-use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
+use freshet_model::request::{Collapsing, QueryRequest};
 use freshet_model::{Error, PurgeChange};
 use freshet_namespace::{Call, Failure, Identity, Presence};
 use freshet_ownership::{Namespaces, ReplicaSet};
@@ -237,12 +237,18 @@ impl Owner {
         } else {
             self.namespaces.query(call, query).await?
         };
+        query.finish(&mut outcome.answers)?;
+        if let Some(collapsing) = Collapsing::of(query) {
+            let clock = self.host.stopwatch();
+            outcome =
+                apart(|| self.host.compute(Lane::Query, move || collapsing.apply(outcome, clock)))
+                    .await;
+        }
         let (now, id_labels) =
             (self.host.now(), work.request.lists_ids.then(|| IdLabels::of(query)));
         let (execution, stages) = (now - work.began, account.stages(now));
         let form =
             (*options, api::Timing { execution, total: work.attempt.waited + execution, stages });
-        query.finish(&mut outcome.answers)?;
         if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) {
             let (body, facts) = Facts::render_query(&outcome, form, id_labels);
             return Ok(Reply { facts, ..Reply::ok(body) });
