@@ -56,7 +56,7 @@ pub use score::ScoreRequest;
 pub use table::{ColumnIndex, Table};
 pub use term::TermRequest;
 pub use text::{Keywords, NearPhrase, Reach, TokenRequest};
-pub use vector::{vector_from_base64, vector_from_numbers};
+pub use vector::{base64_engine, vector_from_base64, vector_from_numbers};
 pub use write::{ByFilter, Operations, WriteRequest};
 
 use crate::Error;

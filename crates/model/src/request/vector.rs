@@ -47,15 +47,17 @@ pub fn vector_from_base64(name: &str, text: &str) -> Result<Vector, Error> {
     }
 }
 
+/// The quickest for the standard alphabet.
 #[cfg(target_arch = "x86_64")]
-fn base64_engine() -> &'static impl Engine {
+pub fn base64_engine() -> &'static impl Engine {
     use base64::engine::{Simd, general_purpose::PAD};
     static ENGINE: std::sync::OnceLock<Simd> = std::sync::OnceLock::new();
     ENGINE.get_or_init(|| Simd::standard(PAD))
 }
 
+/// The quickest for the standard alphabet.
 #[cfg(not(target_arch = "x86_64"))]
-fn base64_engine() -> &'static impl Engine {
+pub fn base64_engine() -> &'static impl Engine {
     &base64::engine::general_purpose::STANDARD
 }
 

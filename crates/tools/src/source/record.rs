@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
+use freshet_model::request::base64_engine;
 use indicatif::ProgressBar;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
@@ -84,7 +84,7 @@ pub(super) fn encode_vector(elements: &[f32]) -> Result<Box<RawValue>> {
     let bytes = Vec::from_iter(elements.iter().map(|element| element.to_le_bytes()));
     let mut text = String::with_capacity(size_of_val(elements).div_ceil(3) * 4 + 2);
     text.push('"');
-    STANDARD.encode_string(bytes.as_flattened(), &mut text);
+    base64_engine().encode_string(bytes.as_flattened(), &mut text);
     text.push('"');
     Ok(RawValue::from_string(text)?)
 }
