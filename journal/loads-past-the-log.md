@@ -32,11 +32,14 @@ every load would end with ten seconds of waiting for its last segment, and a loa
 
 ## Measured
 `freshet import` of 260,000 rows from Parquet: real passages, and real vectors repeated with noise. One node, two indexers, the emulator at 100-200 ms with a CRC, and the import
-all shared **four cores** of a machine whose load average was about 90. Neither build had link-time optimisation. They ran in turns. This one still cut a segment at an eighth of the load.
+all shared **four cores** of a machine whose load average was about 90. Neither build had link-time optimisation. They ran in turns. The load was timed when it cut a segment at an eighth, and before the import got its fourth thread and the SIMD base64.
 
 | µs of CPU a row, until all is indexed | Rows a second | Node | Indexers | Both | Import | Both, to the last merge |
 |---|--:|--:|--:|--:|--:|--:|
-ROWS
+| Through the log, three runs | 9,400; 10,100; 7,400 | 98; 103; 99 | 100; 112; 104 | 198; 215; 203 | 27; 29; 27 | 283; 296; 294 |
+| As a load, three runs | 14,700; 14,200; 12,900 | 35; 35; 26 | 87; 93; 88 | **122; 128; 114** | 33; 35; 32 | 180; 192; 167 |
+
+Three more runs, with MD5 and a node's cache of 768 MiB, took 162-187 µs. The emulator took 41 µs a row, where it took 70.
 Until it is indexed, a row takes 9.2 KB of PUTs where it took 14.9, and 4.5 KB of GETs where it took 13.6. So it crosses the network four times, or five if a node forwards it.
 
 **150,000 rows a second have not been shown**, since no run had the cores. By arithmetic that rate takes 19 cores for nodes and indexers, and 5 for the import. Two bounds lie near it. The import's
