@@ -18,6 +18,7 @@ mod controller;
 mod copy;
 mod follower_rpc;
 mod inventory;
+mod load;
 mod namespaces;
 mod overview;
 mod peer;

@@ -1,6 +1,8 @@
-//! Files as streams of records. No reader holds more than a row, or a page of each Parquet column.
+//! Files as streams of records. No reader holds more than a few megabytes of rows, and a page of each Parquet column.
 
+mod ahead;
 mod csv;
+mod embeddings;
 mod files;
 mod ndjson;
 mod npy;
@@ -16,6 +18,7 @@ use freshet_model::request::VECTOR;
 use indicatif::ProgressBar;
 use serde_json::value::to_raw_value;
 
+use self::ahead::ahead;
 use self::files::{File, Format};
 pub use self::npy::Npy;
 use self::partition::Partition;
@@ -24,7 +27,8 @@ pub(crate) use self::record::{
     Source, is_packed, is_vector, is_vector_type, significant_digits, vector_declaration,
 };
 use self::record::{
-    Reader, check_columns, check_is_plain_file, encode_vector, reading, repeated_column,
+    Reader, check_columns, check_is_plain_file, encode_vector, reading, record_bytes,
+    repeated_column,
 };
 
 /// The flags that say what to read.
@@ -79,6 +83,18 @@ impl Input {
             .all(|path| path != "-" && (path.is_file() || path.is_dir()))
     }
 
+    /// The size of its files, as far as that can be told without reading them.
+    pub fn bytes(&self) -> u64 {
+        let files = self.find(&self.paths, self.format).map_or_else(|_| Vec::new(), |it| it.0);
+        files.iter().filter_map(|file| file.path.metadata().ok()).map(|it| it.len()).sum()
+    }
+
+    /// What tells it from the input of most other imports.
+    pub fn label(&self) -> String {
+        let paths = Vec::from_iter(self.paths.iter().map(|it| it.canonicalize().ok()));
+        format!("{:016x}", xxhash_rust::xxh3::xxh3_64(format!("{paths:?}").as_bytes()))
+    }
+
     /// Reading moves `bar`. Where text could mean several things, it is read as `declared`.
     /// Spreadsheets leave rows of empty cells. Such a row has its place only where rows `are_counted`.
     pub fn open(
@@ -94,6 +110,10 @@ impl Input {
         };
         for name in &self.vector_column {
             source.implied.insert(name.clone(), vector_declaration());
+        }
+        // The rows of a pipe must not wait for later ones.
+        if self.can_be_read_again() {
+            source.records = Box::new(ahead(source.records, record_bytes));
         }
         Ok(source)
     }

@@ -26,7 +26,7 @@ use serde_json::{Number, Value, json};
 
 use self::nested::is_repeated;
 use self::pages::WithoutEmptyPages;
-use self::vectors::{NOT_ONLY_NUMBERS, VectorColumn};
+use self::vectors::{NOT_ONLY_NUMBERS, VectorColumn, with_vectors};
 use super::record::{
     Declarations, Reader, Record, Source, check_columns, encode_vector, is_vector, reading,
     significant_digits, vector_declaration,
@@ -152,13 +152,10 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
                 fields.extend(inner.map(|(inner, field)| (format!("{name}.{inner}"), field)));
             }
         }
-        for (name, column) in &mut apart {
-            let vector = column.read().with_context(|| format!("row {number}: column `{name}`"))?;
-            record
-                .insert(name.clone(), vector.map_or(Ok(RawValue::NULL.to_owned()), encode_vector)?);
-        }
         Ok(record)
     });
+    // A survey reads no row, and so starts no thread.
+    let records = std::iter::once_with(move || with_vectors(records, apart, row_count)).flatten();
     Ok(Source { implied, records: Box::new(records) })
 }
 
