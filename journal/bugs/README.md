@@ -4,13 +4,12 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 703: 1 open, 1 partly fixed, 32 limit, 655 fixed, 11 withdrawn, 3 refuted.
+There are 703: 1 open, 1 partly fixed, 30 limit, 657 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
 | [full_restart_under_a_limit](full_restart_under_a_limit.md) | partly fixed | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
 | [throttle_misses_its_bounds](throttle_misses_its_bounds.md) | open | lost service | Processes share a bucket's rate limit unequally, and keep badly to a low one |
-| [bare_json_number_rounded](bare_json_number_rounded.md) | limit | lost data | A bare number in a `json` attribute is rounded to a float |
 | [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | limit | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
 | [lost_last_entry](lost_last_entry.md) | limit | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
 | [missing_head](missing_head.md) | limit | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
@@ -19,7 +18,6 @@ There are 703: 1 open, 1 partly fixed, 32 limit, 655 fixed, 11 withdrawn, 3 refu
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | limit | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | limit | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | limit | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
-| [vector_forgets_its_model](vector_forgets_its_model.md) | limit | wrong answer | A vector can be filled by two models |
 | [follower_keeps_lost_entry](follower_keeps_lost_entry.md) | limit | lost service | A follower that takes over serves an entry that the bucket has lost, and does not put it back |
 | [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | limit | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | limit | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
@@ -47,6 +45,7 @@ There are 703: 1 open, 1 partly fixed, 32 limit, 655 fixed, 11 withdrawn, 3 refu
 | [async_delete_applied_twice](async_delete_applied_twice.md) | fixed | lost data | One deletion by the asynchronous Python SDK took effect twice, and erased acknowledged writes |
 | [backup_believes_false_seal](backup_believes_false_seal.md) | fixed | lost data | A backup took a seal for the end of the log, though a later entry showed it to be false |
 | [backup_takes_damaged_log_for_whole](backup_takes_damaged_log_for_whole.md) | fixed | lost data | A backup took a damaged log for a whole one |
+| [bare_json_number_rounded](bare_json_number_rounded.md) | fixed | lost data | A bare number in a `json` attribute is rounded to a float |
 | [busy_minute_loses_usage](busy_minute_loses_usage.md) | fixed | lost data | A busy minute lost usage |
 | [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
 | [cancelled_restore_pins_old_backup](cancelled_restore_pins_old_backup.md) | fixed | lost data | A restore that was cancelled made a later one bring back an old backup |
@@ -312,6 +311,7 @@ There are 703: 1 open, 1 partly fixed, 32 limit, 655 fixed, 11 withdrawn, 3 refu
 | [unloaded_log_loses_its_date](unloaded_log_loses_its_date.md) | fixed | wrong answer | A namespace that had only a log, and was deleted unloaded, lost its `created_at` and its past |
 | [usage_counts_twice](usage_counts_twice.md) | fixed | wrong answer | A write whose resend was also answered counted twice in the usage |
 | [usage_misses_folded_rows](usage_misses_folded_rows.md) | fixed | wrong answer | A listing with sizes left out rows that had just been indexed |
+| [vector_forgets_its_model](vector_forgets_its_model.md) | fixed | wrong answer | A vector can be filled by two models |
 | [verify_beside_a_copy](verify_beside_a_copy.md) | fixed | wrong answer | `freshet verify` can call a sound namespace damaged if a copy fills it meanwhile |
 | [verify_passes_damage](verify_passes_damage.md) | fixed | wrong answer | `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served |
 | [versus_joined_to_initials](versus_joined_to_initials.md) | fixed | wrong answer | The legal tokenizer joined the `v.` of a caption to the initials before it |

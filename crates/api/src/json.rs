@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::fmt;
 use std::marker::PhantomData;
 
-use freshet_governor::{Scratch, release, spend};
+use freshet_governor::{Scratch, hold, release, spend};
 use freshet_model::request::limits::{
     MAX_ARRAY_ELEMENTS, MAX_STRING_TEXT_BYTES, RESIDENT_PER_QUERY_BYTE,
 };
@@ -284,8 +284,28 @@ pub fn is_object(raw: &RawValue) -> bool {
 
 /// Reads the value of the attribute `name`, or an operand to compare it with.
 pub fn literal(name: &str, raw: &RawValue) -> Result<Literal, Error> {
+    literal_with(Literal::number, name, raw)
+}
+
+/// As [`literal`], in a row. Its type is not known yet, and `json` keeps every digit.
+pub fn literal_as_written(name: &str, raw: &RawValue) -> Result<Literal, Error> {
+    let number = |text: &str| {
+        let number = Literal::number_as_written(text);
+        if let Literal::Decimal(text) = &number {
+            hold(text.len() as u64);
+        }
+        number
+    };
+    literal_with(number, name, raw)
+}
+
+fn literal_with(
+    number: impl Fn(&str) -> Literal,
+    name: &str,
+    raw: &RawValue,
+) -> Result<Literal, Error> {
     let Some(inside) = inside_array(raw).map(str::trim_ascii) else {
-        return scalar(name, raw);
+        return scalar(number, name, raw);
     };
     // Well-formed JSON made of only these bytes is numbers with commas between them. The test
     // does not stop early, so that it compiles to vector instructions.
@@ -303,11 +323,11 @@ pub fn literal(name: &str, raw: &RawValue) -> Result<Literal, Error> {
     if elements.iter().any(|element| element.get().starts_with(['{', '['])) {
         return Literal::json(name, raw.get());
     }
-    let elements = elements.into_iter().map(|element| scalar(name, element));
+    let elements = elements.into_iter().map(|element| scalar(&number, name, element));
     Ok(Literal::List(elements.collect::<Result<_, _>>()?))
 }
 
-fn scalar(name: &str, raw: &RawValue) -> Result<Literal, Error> {
+fn scalar(number: impl Fn(&str) -> Literal, name: &str, raw: &RawValue) -> Result<Literal, Error> {
     Ok(match raw.get().bytes().next() {
         Some(b'n') => Literal::Null,
         Some(b't') => Literal::Bool(true),
@@ -317,7 +337,7 @@ fn scalar(name: &str, raw: &RawValue) -> Result<Literal, Error> {
             None => refuse!("`{}` has a string that is not valid Unicode", excerpt(name)),
         },
         Some(b'{') => return Literal::json(name, raw.get()),
-        _ => Literal::number(raw.get()),
+        _ => number(raw.get()),
     })
 }
 

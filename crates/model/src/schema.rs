@@ -241,6 +241,9 @@ pub struct VectorAttribute {
     /// Set if a model makes it from a text, for each row that does not bring its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub embedding: Option<Embedding>,
+    /// The model of an `embedding` that has ended. Rows may still hold its vectors, so no other may follow it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_model: Option<String>,
     /// As [`Attribute::dropped`]. Its `presence` is dropped with it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dropped: bool,
@@ -299,6 +302,7 @@ impl VectorAttribute {
             recall_target: None,
             presence: None,
             embedding: None,
+            earlier_model: None,
             dropped: false,
             unknown,
         }
@@ -411,11 +415,18 @@ impl Schema {
     pub fn drop_attribute(&mut self, id: AttributeId) {
         let paths = self.paths_of(&self.attributes[usize::from(id.0)].name).map(|(path, ..)| path);
         Vec::from_iter(paths).into_iter().for_each(|path| self.drop_attribute(path));
+        self.stop_embedding(&self.attributes[usize::from(id.0)].name.clone());
         let attribute = &mut self.attributes[usize::from(id.0)];
-        let embedded = self.vectors.iter_mut().filter(|it| it.embeds(&attribute.name));
-        embedded.for_each(|vector| vector.embedding = None);
         let nameless = Attribute::new("", attribute.value_type());
         *attribute = Attribute { dropped: true, filterable: false, ..nameless };
+    }
+
+    /// Has no model make vectors of the attribute `text` any more.
+    pub(crate) fn stop_embedding(&mut self, text: &str) {
+        for vector in self.vectors.iter_mut().filter(|it| it.embeds(text)) {
+            let model = vector.embedding.take().map(|it| it.model);
+            vector.earlier_model = model.filter(|_| !self.unsettled);
+        }
     }
 
     /// A vector keeps its name, so that writers who still send it can be told. Until the first upsert,

@@ -174,3 +174,17 @@ fn a_time_in_a_filter_is_cut_as_it_is_in_a_row() {
         assert_eq!(filter.matches(&namespace.documents[0]), expected, "{operator}");
     }
 }
+
+#[test]
+fn a_json_number_comes_back_as_written_wherever_it_stands() {
+    let numbers = "0.1234567890123456789012 1.50 1e2 1E-400 0.00001 0.0001 -0.0 2.5 100.0 9007199254740993.0";
+    for number in numbers.split(' ') {
+        for value in [number.into(), format!(r#"["a",{number},null]"#)] {
+            let row = format!(r#"[{{"id":1,"a":{value}}}]"#);
+            let body = format!(r#"{{"schema": {{"a": "json"}}, "upsert_rows": {row}}}"#);
+            assert_eq!(Namespace::with(&body).rows(), row);
+        }
+    }
+    let floats = Namespace::with(r#"{"upsert_rows": [{"id": 1, "a": 0.1234567890123456789012}]}"#);
+    assert_eq!(floats.rows(), r#"[{"id":1,"a":0.12345678901234568}]"#);
+}

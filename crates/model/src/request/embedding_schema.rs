@@ -1,6 +1,6 @@
 //! What `embed` does to a schema.
 //!
-//! A vector keeps its model for as long as it is embedded, since two models' vectors cannot be compared. So a change
+//! A vector keeps its model, even after `"embed": null`, since two models' vectors cannot be compared. So a change
 //! of model adds a second vector to the text. Writers that declare only the old one then fill both.
 
 use std::sync::Arc;
@@ -27,8 +27,7 @@ impl Supplied {
         for declaration in operations.declarations() {
             let (text, Some(embeds)) = (&declaration.name, &declaration.embed) else { continue };
             if embeds.is_empty() && schema.vectors.iter().any(|it| it.embeds(text)) {
-                let vectors = Arc::make_mut(schema).vectors.iter_mut();
-                vectors.filter(|it| it.embeds(text)).for_each(|it| it.embedding = None);
+                Arc::make_mut(schema).stop_embedding(text);
             }
             for embed in embeds {
                 Declaring { operations, supplied: self, before, text, embed }.apply(schema)?;
@@ -62,6 +61,13 @@ impl Declaring<'_> {
                  another vector in `embed.attribute`"
             ),
             None => {}
+        }
+        let earlier = existing.and_then(|it| it.earlier_model.as_ref());
+        if let Some(model) = earlier.filter(|it| **it != embed.model) {
+            refuse!(
+                "`{name}` may hold vectors of `{model}`, which cannot be compared with another \
+                 model's: name another vector in `embed.attribute`, or drop this one first"
+            );
         }
         if schema.vectors.iter().filter(|it| it.model().is_some()).count() >= MAX_EMBEDDED_VECTORS {
             refuse!("a namespace may have at most {MAX_EMBEDDED_VECTORS} embedded vectors");

@@ -40,6 +40,8 @@ pub enum Literal {
     Huge(Box<str>),
     /// A number with a fraction or an exponent.
     Float(f64),
+    /// The same in a row, as it was written, where a float might spell it otherwise. The row's type may be `json`.
+    Decimal(Box<str>),
     /// A string.
     String(Arc<str>),
     /// The text between the brackets of an array of one or more numbers.
@@ -72,6 +74,22 @@ impl Literal {
         }
     }
 
+    /// As [`Self::number`], but keeps whatever of `text` a float would lose.
+    pub fn number_as_written(text: &str) -> Self {
+        /// A float gives back so many digits, here with a point.
+        const SURE_CHARS: usize = f64::DIGITS as usize + 1;
+        match Self::number(text) {
+            Self::Float(number) if number.is_finite() => {
+                let is_plain = text.len() <= SURE_CHARS
+                    && !text.contains(['e', 'E'])
+                    && (text.ends_with(".0") || !text.ends_with('0'))
+                    && (number == 0.0 || number.abs() >= 1e-4);
+                if is_plain { Self::Float(number) } else { Self::Decimal(text.into()) }
+            }
+            other => other,
+        }
+    }
+
     /// Itself, or an edit's two arrays.
     pub(super) fn parts(&self) -> &[Self] {
         if let Self::Edit(arrays) = self { &arrays[..] } else { std::slice::from_ref(self) }
@@ -95,7 +113,7 @@ impl Literal {
             Self::Json(text) => (text.contains('{').then_some(ScalarType::Json)?, false),
             Self::Bool(_) => (ScalarType::Bool, false),
             Self::Unsigned(_) | Self::Negative(_) | Self::Huge(_) => (ScalarType::Int, false),
-            Self::Float(_) => (ScalarType::Float, false),
+            Self::Float(_) | Self::Decimal(_) => (ScalarType::Float, false),
             Self::String(_) => (ScalarType::String, false),
             Self::Numbers(text) if text.contains(['.', 'e', 'E']) => (ScalarType::Float, true),
             Self::Numbers(_) => (ScalarType::Int, true),
@@ -148,6 +166,7 @@ impl Literal {
         const EXACT: u64 = 1 << f64::MANTISSA_DIGITS;
         match *self {
             Self::Float(number) => number.is_finite().then_some(number),
+            Self::Decimal(ref text) => text.parse().ok(),
             Self::Unsigned(number) if number <= EXACT => Some(number as f64),
             Self::Negative(number) if number.unsigned_abs() <= EXACT => Some(number as f64),
             Self::Unsigned(_) | Self::Negative(_) => float_of_integer(&self.to_string()),
@@ -181,7 +200,7 @@ impl Literal {
     pub(super) fn logical_bytes(&self) -> u64 {
         match self {
             Self::Null | Self::Bool(_) => 1,
-            Self::Unsigned(_) | Self::Negative(_) | Self::Float(_) => 8,
+            Self::Unsigned(_) | Self::Negative(_) | Self::Float(_) | Self::Decimal(_) => 8,
             Self::Huge(digits) => digits.len() as u64,
             Self::String(text) | Self::Json(text) => 4 + text.len() as u64,
             Self::Numbers(text) => 4 * super::vector::count_numbers(text) as u64,
@@ -201,7 +220,7 @@ impl fmt::Display for Literal {
             Self::Bool(value) => write!(formatter, "{value}"),
             Self::Unsigned(number) => write!(formatter, "{number}"),
             Self::Negative(number) => write!(formatter, "{number}"),
-            Self::Huge(digits) => formatter.write_str(excerpt(digits)),
+            Self::Huge(digits) | Self::Decimal(digits) => formatter.write_str(excerpt(digits)),
             Self::Float(number) => write!(formatter, "{number:?}"),
             Self::String(text) => write!(formatter, "'{}'", excerpt(text)),
             Self::Json(text) => formatter.write_str(excerpt(text)),
