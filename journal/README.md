@@ -66,6 +66,8 @@ The testers and reviewers that these pages mention were language models.
 - [Copying a namespace](copies.md)
 - [Restore points, undo and legal holds](restore-points.md)
 - [Backups](backups.md)
+- [What is new: stamps on rows, and notes of changed names](whats-new.md)
+- [A backup that follows](following-backups.md)
 - [Customer-managed keys](customer-keys.md)
 - [A lease on a customer's key](key-leases.md)
 - [Ordinary metadata: JSON, and integers that widen](ordinary-metadata.md)

@@ -83,6 +83,26 @@ indexer:
   nodeSelector: {}
   tolerations: []
 
+backup:
+  # With a URL such as s3://my-backups/freshet, one pod runs `freshet backup --follow`. See docs/operating/backups.md.
+  to: ""
+  # Older backups are removed. Without it, one from each hour stays for ever.
+  keep: 30d
+  # Set it to 0 while you erase from the backups.
+  replicas: 1
+  # As for --rekey, such as `["*=default"]`.
+  rekey: []
+  # Beside those above, such as BACKUP_AWS_REGION.
+  env: {}
+  envFrom: []
+  # An account of its own keeps the nodes out of the backups. The default is theirs.
+  serviceAccountName: ""
+  resources:
+    requests: {cpu: "1", memory: 4Gi}
+    limits: {memory: 4Gi}
+  nodeSelector: {}
+  tolerations: []
+
 monitoring:
   # A ServiceMonitor and the alert rules, for the Prometheus operator.
   # Without alerts, damage and stalls can go unseen; that gain was not measured. It is off because

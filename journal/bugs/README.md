@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 703: 1 open, 1 partly fixed, 30 limit, 657 fixed, 11 withdrawn, 3 refuted.
+There are 704: 1 open, 1 partly fixed, 30 limit, 658 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -228,6 +228,7 @@ There are 703: 1 open, 1 partly fixed, 30 limit, 657 fixed, 11 withdrawn, 3 refu
 | [legal_misses_listed_spellings](legal_misses_listed_spellings.md) | fixed | wrong answer | The `legal` tokenizer missed four kinds of spelling that it promises |
 | [lifted_hold_gets_500](lifted_hold_gets_500.md) | fixed | wrong answer | Lifting the hold of a damaged or revoked namespace worked, but got a 500 |
 | [listing_leaves_its_prefix](listing_leaves_its_prefix.md) | fixed | wrong answer | On SeaweedFS 4.18, a listing that started before its prefix gave keys without it |
+| [listing_misses_name_being_deleted](listing_misses_name_being_deleted.md) | fixed | wrong answer | A listing with deleted names left out one that was deleted meanwhile |
 | [listing_stops_silently](listing_stops_silently.md) | fixed | wrong answer | A listing stopped at ten million keys as if it were whole |
 | [live_namespace_is_listed_as_deleted](live_namespace_is_listed_as_deleted.md) | fixed | wrong answer | A namespace that had just been created was listed as deleted |
 | [long_decomposed_word_is_lost](long_decomposed_word_is_lost.md) | fixed | wrong answer | A long word in NFD was never indexed |

@@ -123,3 +123,15 @@ tests:
           - {labels: '{alertname="FreshetNamespaceDamaged"}', value: 1}
           - {labels: '{alertname="FreshetCacheDiskFailing"}', value: 1}
           - {labels: '{alertname="FreshetKeyFileUnsound"}', value: 1}
+  - name: of three backups, one keeps up, one falls behind and one has gone
+    interval: 1m
+    input_series:
+      - {series: 'freshet_backup_lag_seconds{job="freshet-a",instance="backup"}', values: 30x30}
+      - {series: 'freshet_backup_lag_seconds{job="freshet-b",instance="backup"}', values: 30+60x30}
+      - {series: 'freshet_backup_lag_seconds{job="freshet-c",instance="backup"}', values: 30x10 stale}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="FreshetBackupLagging",job="freshet-b"}', value: 1}
+          - {labels: '{alertname="FreshetBackupLagging",job="freshet-c"}', value: 1}

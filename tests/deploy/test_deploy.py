@@ -57,6 +57,18 @@ def test_the_chart_renders_valid_objects(values, tmp_path):
     run("kubernetes-validate", "--strict", "-k", "1.34", tmp_path / "all.yaml")
 
 
+def test_a_backup_follows_only_if_it_has_a_destination(tmp_path: Path) -> None:
+    own = {"to": "s3://backups/a", "rekey": ["*=default"], "env": {"BACKUP_AWS_REGION": "far"}}
+    added = [each for each in render(MOST | {"backup": own}) if each not in render(MOST)]
+    deployment, monitor = sorted(added, key=lambda each: each["kind"])
+    (tmp_path / "backup.yaml").write_text(yaml.safe_dump(deployment))
+    run("kubernetes-validate", "--strict", "-k", "1.34", tmp_path / "backup.yaml")
+    (container,) = deployment["spec"]["template"]["spec"]["containers"]
+    assert monitor["spec"]["podMetricsEndpoints"][0]["port"] == container["ports"][0]["name"]
+    assert {each["name"] for each in container["env"]} == {"FRESHET_BUCKET", "FRESHET_SPONSORS", "BACKUP_AWS_REGION"}
+    assert "Usage:" in run("freshet", *container["args"], "--help")
+
+
 def test_only_an_install_may_create_a_cluster():
     def may_create(values, *flags):
         return "FRESHET_CREATE_CLUSTER" in run("helm", "template", CHART, *flags, "--values", "-", text=json.dumps(values))

@@ -36,7 +36,7 @@ impl Plan<'_> {
     }
 
     fn name(&self, field: Field) -> &str {
-        field.attribute().map_or("id", |id| &self.schema.attributes[usize::from(id.0)].name)
+        field.attribute().map_or("id", |id| &self.schema[id].name)
     }
 
     fn names(&self, fields: impl Iterator<Item = Field>) -> String {

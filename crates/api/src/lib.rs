@@ -38,7 +38,10 @@ pub use copy::{check_undeletion, render_ending, render_poll, render_started};
 pub use explain::render_explanation;
 pub use freshet_model::request::unsupported;
 pub use fusion::Fusion;
-pub use list::{Include, ListRequest, parse_include, parse_list, render_list, render_overviews};
+pub use list::{
+    Include, ListRequest, parse_changed_since, parse_include, parse_list, refuse_written_at,
+    render_changed, render_list, render_overviews,
+};
 pub use metadata::parse_metadata_update;
 pub use model_query::{ModelQuery, ModelUsage, TextToEmbed};
 pub use openapi::openapi;

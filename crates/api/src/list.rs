@@ -1,8 +1,8 @@
 //! The parameters of a listing, and its reply. A cursor is the last name of the page before.
 
-use freshet_model::request::excerpt;
 use freshet_model::request::limits::{MAX_LISTED_NAMES, MAX_PAGE_SIZE};
-use freshet_model::{Error, Name, NamePage, Overview, TenantId, refuse};
+use freshet_model::request::{excerpt, format_datetime, parse_datetime};
+use freshet_model::{Error, Name, NamePage, Overview, TenantId, WRITTEN_AT, refuse};
 use serde_json::{Value, json};
 
 use crate::json::count;
@@ -73,18 +73,42 @@ pub fn parse_include(query_string: &str) -> Result<Include, Error> {
     Ok(include)
 }
 
+/// Finds `changed_since` in the same query string.
+pub fn parse_changed_since(query_string: &str) -> Result<Option<i64>, Error> {
+    let given =
+        form_urlencoded::parse(query_string.as_bytes()).filter(|it| it.0 == "changed_since");
+    let Some((_, value)) = given.last() else { return Ok(None) };
+    // The `+` of an offset is a space, unless it was escaped.
+    match parse_datetime(&value).or_else(|| parse_datetime(&value.replace(' ', "+"))) {
+        None => refuse!(
+            "`changed_since` must be a time such as 2027-01-08T09:30:00Z, not '{}'",
+            excerpt(&value)
+        ),
+        time => Ok(time),
+    }
+}
+
 /// The reply to a listing.
 pub fn render_list(page: &NamePage) -> Vec<u8> {
-    render(page, page.names.iter().map(|name| json!({"id": name})).collect())
+    render_changed(page, None)
+}
+
+/// The same, with the `changed_since` of the next poll if there is one.
+pub fn render_changed(page: &NamePage, next_since: Option<i64>) -> Vec<u8> {
+    render(page, page.names.iter().map(|name| json!({"id": name})).collect(), next_since)
 }
 
 /// The same with an overview of each name, or the error of its head.
-pub fn render_overviews(page: &NamePage, overviews: &[Result<Overview, Error>]) -> Vec<u8> {
+pub fn render_overviews(
+    page: &NamePage,
+    overviews: &[Result<Overview, Error>],
+    next_since: Option<i64>,
+) -> Vec<u8> {
     let entry = |(name, overview): (&Name, &Result<Overview, Error>)| match overview {
         Ok(overview) => describe(name, overview),
         Err(error) => json!({"id": name, "error": TenantId::remove_all_from(&error.to_string())}),
     };
-    render(page, page.names.iter().zip(overviews).map(entry).collect())
+    render(page, page.names.iter().zip(overviews).map(entry).collect(), next_since)
 }
 
 fn describe(name: &Name, overview: &Overview) -> Value {
@@ -107,7 +131,18 @@ fn describe(name: &Name, overview: &Overview) -> Value {
     entry
 }
 
-fn render(page: &NamePage, entries: Value) -> Vec<u8> {
+fn render(page: &NamePage, entries: Value, next_since: Option<i64>) -> Vec<u8> {
+    let next = next_since.map(|it| ("next_changed_since", json!(format_datetime(it).to_string())));
     let cursor = page.names.last().filter(|_| page.more).map(|it| ("next_cursor", json!(it)));
-    Value::from_iter([("namespaces", entries)].into_iter().chain(cursor)).to_string().into_bytes()
+    Value::from_iter([("namespaces", entries)].into_iter().chain(cursor).chain(next))
+        .to_string()
+        .into_bytes()
+}
+
+/// For a cluster without `format-8`, whose rows have no `$written_at`, so that a poll would silently find nothing.
+pub fn refuse_written_at(query: &[u8]) -> Result<(), Error> {
+    if memchr::memmem::find(query, format!("\"{WRITTEN_AT}\"").as_bytes()).is_some() {
+        refuse!("`{WRITTEN_AT}` needs the operator to run `freshet features --enable format-8`");
+    }
+    Ok(())
 }

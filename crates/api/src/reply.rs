@@ -478,9 +478,7 @@ impl Buffer {
             self.member(&attribute.name).vector(vector, attribute.precision, options);
         }
         for (id, value) in &document.attributes {
-            let Some(attribute) =
-                schema.attributes.get(usize::from(id.0)).filter(|it| is_free(&it.name))
-            else {
+            let Some(attribute) = schema.attribute_at(*id).filter(|it| is_free(&it.name)) else {
                 continue;
             };
             match value {

@@ -21,7 +21,7 @@ pub fn is_brief_reply(outcome: &QueryOutcome, limit_bytes: usize) -> bool {
 
 fn row_bytes(row: &Row, schema: &Schema) -> usize {
     let stored = row.document.attributes.iter();
-    let names = stored.filter_map(|(id, _)| schema.attributes.get(usize::from(id.0)));
+    let names = stored.filter_map(|(id, _)| schema.attribute_at(*id));
     let computed = row.computed.iter().map(|(name, computed)| {
         let Computed::Fragments(fragments) = computed else { return name.len() };
         let offsets = fragments.iter().filter_map(|fragment| fragment.offsets.as_ref());

@@ -29,7 +29,11 @@ fn cell(name: &str, raw: &RawValue) -> Result<Literal, Error> {
     if name == VECTOR && raw.get() != "null" && !is_embed(raw) {
         return json::vector(name, raw).map(Literal::Vector);
     }
-    if is_object(raw) && is_edit(raw) { edit(name, raw) } else { json::literal_as_written(name, raw) }
+    if is_object(raw) && is_edit(raw) {
+        edit(name, raw)
+    } else {
+        json::literal_as_written(name, raw)
+    }
 }
 
 /// Whether an object has `$add` or `$remove`. A misshapen edit must not be stored as `json`.

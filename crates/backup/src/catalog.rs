@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_format::envelope::Stored;
 use freshet_format::{Feature, ObjectId};
 use freshet_model::{Error, Name, refuse};
+use freshet_storage::changes::CLOCK_MARGIN_MS;
 use freshet_storage::features::FORMAT_8;
 use freshet_storage::head::Generation;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,33 @@ pub struct Catalog {
     pub source: String,
     /// What it holds.
     pub namespaces: BTreeMap<Name, Line>,
+    /// Set if it was saved by a backup that follows the cluster. It needs `format-8`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub followed: Option<Followed>,
+}
+
+/// How far a catalog of a [following](crate::Follower) backup goes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Followed {
+    /// It has every change that was acknowledged before this,
+    pub until: i64,
+    /// except in these namespaces, which it has only up to the time of each.
+    pub behind: BTreeMap<Name, i64>,
+    /// Whether it is removed soon after the next.
+    pub is_interim: bool,
+}
+
+impl Followed {
+    /// The time of a namespace that has failed ever since the following began.
+    pub const UNKNOWN: i64 = 0;
+
+    /// It has every change to the `wanted` namespaces that was acknowledged before this time.
+    pub fn complete_until(&self, wanted: impl Fn(&Name) -> bool) -> i64 {
+        self.behind
+            .iter()
+            .filter(|(name, _)| wanted(name))
+            .fold(self.until, |least, (_, it)| least.min(*it))
+    }
 }
 
 impl Stored for Catalog {
@@ -32,7 +60,8 @@ impl Stored for Catalog {
 
     /// An older build would take a tenant's full name for damage, and might remove the catalog.
     fn required_features(&self) -> Vec<Feature> {
-        Vec::from_iter(self.namespaces.keys().any(|it| it.tenant().is_some()).then_some(FORMAT_8))
+        let has_tenants = self.namespaces.keys().any(|it| it.tenant().is_some());
+        Vec::from_iter((has_tenants || self.followed.is_some()).then_some(FORMAT_8))
     }
 }
 
@@ -115,5 +144,37 @@ impl Catalog {
             refuse!("the backup holds no such namespace");
         }
         Ok(lines)
+    }
+}
+
+/// Up to when a backup has some namespaces.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Extent {
+    /// It has every change that was acknowledged before this time, but in the `stragglers`.
+    pub complete_until: i64,
+    /// Each with the time up to which it goes, or else with `None`.
+    pub stragglers: BTreeMap<Name, Option<i64>>,
+}
+
+impl Extent {
+    /// A namespace that is further behind than this is named, and does not count.
+    const USUAL_DELAY_MS: i64 = 60_000;
+
+    /// That of the `selection`.
+    pub fn of(catalog: Catalog, selection: &Selection) -> Self {
+        let Some(mut followed) = catalog.followed else {
+            let carried = catalog
+                .namespaces
+                .into_iter()
+                .filter(|(name, it)| it.carried_from.is_some() && selection.includes(name));
+            let stragglers = carried.map(|(name, _)| (name, None)).collect();
+            return Self { complete_until: catalog.began - CLOCK_MARGIN_MS, stragglers };
+        };
+        followed.behind.retain(|name, _| selection.includes(name));
+        let usual = followed.until - Self::USUAL_DELAY_MS;
+        let stragglers = followed.behind.extract_if(.., |_, time| *time < usual);
+        let known = |time| (time != Followed::UNKNOWN).then_some(time);
+        let stragglers = stragglers.map(|(name, time)| (name, known(time))).collect();
+        Self { complete_until: followed.complete_until(|_| true), stragglers }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_bucket::{Bucket, Listed, is_partial_file, parse_upload_note};
 use freshet_model::{Error, Name};
-use freshet_storage::list::{list_all, pages};
+use freshet_storage::list::{list_all, list_where, pages};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::image::File;
@@ -32,8 +32,19 @@ pub(crate) struct Folder {
 impl Folder {
     /// Lists that of `name`.
     pub async fn list(bucket: &Bucket, name: &Name) -> Result<Self, Error> {
+        Self::list_without(bucket, name, &BTreeSet::new()).await
+    }
+
+    /// The same, but for the `doomed` keys.
+    pub async fn list_without(
+        bucket: &Bucket,
+        name: &Name,
+        doomed: &BTreeSet<String>,
+    ) -> Result<Self, Error> {
         let mut inventory = Inventory::new();
-        for listed in list_all(bucket, &layout::folder(name)).await? {
+        for listed in
+            list_where(bucket, &layout::folder(name), |it| !doomed.contains(&it.key)).await?
+        {
             add(&mut inventory, listed);
         }
         Ok(inventory.remove(name).unwrap_or_default())

@@ -6,12 +6,14 @@
 //! that a backup needs in order to copy only what is new, or to go on where it was killed.
 //!
 //! A backup only reads the cluster's bucket. It opens no namespace, needs no node, and delays no purge.
+//! One that [follows](Follower) visits only the namespaces that have changed.
 //! A restore uploads a namespace's segments, and then makes it appear by one swap of its head.
 
 mod archive;
 mod capture;
 mod catalog;
 mod erase;
+mod follow;
 mod history;
 mod image;
 mod inventory;
@@ -34,8 +36,9 @@ mod transfer;
 mod verify;
 
 pub use archive::Archive;
-pub use catalog::{Catalog, Line, Selection};
+pub use catalog::{Catalog, Extent, Followed, Line, Selection};
 pub use erase::{Erased, erase};
+pub use follow::{Event, Follower};
 pub use prune::Pruned;
 pub use rekeying::Rekey;
 pub use restore::job::{Job, Request};

@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use crate::transfer::Transfers;
 
 /// At 200 ms a round trip, 60,000 namespaces that each need one take under a minute.
-const CONCURRENT_NAMESPACES: usize = 256;
+pub(crate) const CONCURRENT_NAMESPACES: usize = 256;
 /// Objects of one namespace that move at once.
 pub(crate) const CONCURRENT_OBJECTS: usize = 128;
 

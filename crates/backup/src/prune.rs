@@ -61,7 +61,7 @@ pub(crate) async fn prune(
     history.check_is_sound()?;
     let archive = &lock.archive;
     let being_read = readers::in_use(archive, now).await?.backups;
-    let old = history.times.iter().take_while(|time| **time < oldest);
+    let old = history.expired(oldest);
     let (spared, expired): (Vec<i64>, Vec<i64>) = old.partition(|time| being_read.contains(time));
     let mut keys = unfinished_catalogs(archive, history.latest.time).await?;
     keys.extend(expired.iter().copied().map(catalog_key));
@@ -74,7 +74,7 @@ pub(crate) async fn prune(
     }
     let judge = |(name, folder): (Name, Folder)| {
         let mut kept = history.images_since(&name, oldest);
-        let has_expired = history.images_since(&name, i64::MIN).len() > kept.len();
+        let has_expired = history.has_expired(&name, oldest);
         let present = folder.files.keys().filter_map(|file| file.image_id());
         kept.extend(present.filter(|id| in_use.contains(id) && !erased.contains(&name)));
         garbage(archive, name, folder, Vec::from_iter(kept), has_expired)

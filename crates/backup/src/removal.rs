@@ -110,7 +110,13 @@ impl Removal {
             let Some((mut catalog, tag)) = found? else {
                 continue;
             };
-            if catalog.namespaces.extract_if(.., |name, _| self.names.contains(name)).count() > 0 {
+            let lines =
+                catalog.namespaces.extract_if(.., |name, _| self.names.contains(name)).count();
+            let behind = catalog
+                .followed
+                .as_mut()
+                .map(|it| it.behind.extract_if(.., |name, _| self.names.contains(name)).count());
+            if lines + behind.unwrap_or(0) > 0 {
                 lock.replace(&lock.archive.bucket, &key, tag, envelope::encode(&catalog)).await?;
             }
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Listed};
-use freshet_cluster::read_roster;
+use freshet_cluster::{Roster, read_roster};
 use freshet_format::envelope;
 use freshet_model::{Error, Name, refuse};
 use freshet_storage::backup_notes::note_location;
@@ -77,14 +77,9 @@ pub async fn take(
     transfers: &Transfers,
     Options { selection, keep, rekeys }: &Options,
 ) -> Result<Taken, Error> {
-    // A mistyped URL must not pass for a cluster that has lost its namespaces.
-    let (roster, _) = read_roster(source).await.map_err(unavailable)?;
+    read_known_roster(source).await?;
     // The store has now told its time. A clock that is ahead must not make `--keep` remove more.
     let began = source.time_of_day();
-    let is_known = |name: &&String| features::ALL.iter().any(|feature| feature.name == **name);
-    if let Some(feature) = roster.features.iter().find(|name| !is_known(name)) {
-        refuse!("the cluster has the feature `{feature}` on, which this build lacks");
-    }
     let work = |lock: Arc<Lock>| async move {
         let is_noted = note_location(source, &archive.bucket.location()).await.is_ok();
         let (inherited, mut history) = take_over(&lock).await?;
@@ -95,7 +90,7 @@ pub async fn take(
             inventory::list(&archive.bucket, previous.namespaces.keys(), &inherited.doomed)
         )?;
         let is_original = is_original(source, archive, previous, &inventory).await;
-        let (inventory, keys) = (Mutex::new(inventory), TriedKeys::default());
+        let (inventory, keys) = (Mutex::new(inventory), &TriedKeys::default());
         let unmatched = &Mutex::new(UnmatchedKeys::of(rekeys));
         let backup = Backup {
             source,
@@ -119,7 +114,8 @@ pub async fn take(
         let (namespaces, failures) = lines(previous, selection, results);
         let time = unused_time(archive, source.time_of_day()).await?;
         let follows = history.last_time;
-        let catalog = Catalog { time, began, follows, source: source.location(), namespaces };
+        let catalog =
+            Catalog { time, began, follows, source: source.location(), namespaces, followed: None };
         lock.create(&archive.bucket, &catalog_key(time), envelope::encode(&catalog)).await?;
 
         let is_new = |(name, line): &(&Name, &Line)| {
@@ -142,8 +138,18 @@ pub async fn take(
     locked(archive, transfers.uploads.clone(), work).await
 }
 
+/// A mistyped URL must not pass for a cluster that has lost its namespaces.
+pub(crate) async fn read_known_roster(source: &Bucket) -> Result<Roster, Error> {
+    let (roster, _) = read_roster(source).await.map_err(unavailable)?;
+    let is_known = |name: &&String| features::ALL.iter().any(|feature| feature.name == **name);
+    if let Some(feature) = roster.features.iter().find(|name| !is_known(name)) {
+        refuse!("the cluster has the feature `{feature}` on, which this build lacks");
+    }
+    Ok(roster)
+}
+
 /// Every selected name that the cluster has used, or that the `previous` backup has. So one that is lost is reported.
-async fn list_names(
+pub(crate) async fn list_names(
     source: &Bucket,
     selection: &Selection,
     previous: &Catalog,
@@ -219,30 +225,30 @@ async fn check_carried(
 }
 
 /// The copying of one backup.
-struct Backup<'a> {
-    source: &'a Bucket,
-    lock: &'a Arc<Lock>,
-    succession: Succession<'a>,
-    transfers: &'a Transfers,
-    rekeys: &'a [Rekey],
-    unmatched: &'a Mutex<UnmatchedKeys>,
-    keys: TriedKeys,
-    inventory: Mutex<Inventory>,
-    findings: Mutex<Findings>,
+pub(crate) struct Backup<'a> {
+    pub source: &'a Bucket,
+    pub lock: &'a Arc<Lock>,
+    pub succession: Succession<'a>,
+    pub transfers: &'a Transfers,
+    pub rekeys: &'a [Rekey],
+    pub unmatched: &'a Mutex<UnmatchedKeys>,
+    pub keys: &'a TriedKeys,
+    pub inventory: Mutex<Inventory>,
+    pub findings: Mutex<Findings>,
 }
 
 /// What the namespaces have shown about a backup as a whole.
 #[derive(Default)]
-struct Findings {
+pub(crate) struct Findings {
     /// The names that are known to [succeed](Succession) what the archive has. Any other may be another cluster's.
-    succeeding: BTreeSet<Name>,
+    pub succeeding: BTreeSet<Name>,
     /// The names that no namespace has ever had. A refused request leaves a head too.
     unused: BTreeSet<Name>,
 }
 
 impl Backup<'_> {
     /// Brings a new image of the namespace into the archive, with all that it names. `None` if it does not exist.
-    async fn back_up(&self, name: &Name) -> Result<Option<Line>, Error> {
+    pub async fn back_up(&self, name: &Name) -> Result<Option<Line>, Error> {
         let archive = &self.lock.archive;
         let Captured { head, image, is_unsettled } = self.capture_successor(name).await?;
         if image.is_none() && head.as_ref().is_some_and(Head::is_new) {

@@ -199,11 +199,29 @@ impl Document {
         self.field(field)?.first()
     }
 
+    /// A copy that was written at `stamp`.
+    #[must_use]
+    pub fn stamped(&self, stamp: i64) -> Self {
+        let written_at = (AttributeId::WRITTEN_AT, Value::Scalar(Scalar::Datetime(stamp)));
+        let attributes = self.own_attributes().iter().cloned().chain([written_at]).collect();
+        Self { id: self.id.clone(), vectors: self.vectors.clone(), attributes }
+    }
+
+    /// Whether it has a [`WRITTEN_AT`](crate::WRITTEN_AT).
+    pub fn is_stamped(&self) -> bool {
+        self.attributes.last().is_some_and(|(id, _)| *id == AttributeId::WRITTEN_AT)
+    }
+
+    /// Its attributes but for that.
+    pub fn own_attributes(&self) -> &[(AttributeId, Value)] {
+        &self.attributes[..self.attributes.len() - usize::from(self.is_stamped())]
+    }
+
     /// The size that billing and backlog limits count.
     pub fn logical_bytes(&self) -> u64 {
         let vectors: u64 =
             self.vectors.iter().map(|(_, vector)| size_of_val(&*vector.0) as u64).sum();
-        let elements = self.attributes.iter().flat_map(|(_, value)| value.elements());
+        let elements = self.own_attributes().iter().flat_map(|(_, value)| value.elements());
         self.id.0.logical_bytes() + vectors + elements.map(Scalar::logical_bytes).sum::<u64>()
     }
 
@@ -213,12 +231,13 @@ impl Document {
             Value::Scalar(_) => 1,
             Value::Array(elements) => 1 + elements.len() as u64,
         };
-        self.attributes.iter().map(|(_, value)| count(value)).sum()
+        self.own_attributes().iter().map(|(_, value)| count(value)).sum()
     }
 
     /// Roughly the memory that it takes, if it shares none.
     pub fn resident_bytes(&self) -> u64 {
-        let value_bytes = self.value_count() * size_of::<(AttributeId, Value)>() as u64;
+        let values = self.value_count() + u64::from(self.is_stamped());
+        let value_bytes = values * size_of::<(AttributeId, Value)>() as u64;
         size_of::<Self>() as u64 + value_bytes + self.logical_bytes()
     }
 }

@@ -7,6 +7,8 @@
 //! is [unsettled](Schema::unsettled), when nothing is stored under it.
 
 use std::fmt;
+use std::ops::Index;
+use std::sync::LazyLock;
 
 use freshet_format::{Unknown, lossless};
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,18 @@ const HIDDEN: char = '$';
 /// An attribute's place in [`Schema::attributes`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttributeId(pub u16);
+
+impl AttributeId {
+    /// That of [`WRITTEN_AT`], which is the same under every schema, and is in none's list.
+    pub const WRITTEN_AT: Self = Self(u16::MAX);
+}
+
+/// Names the commit stamp of the change that last wrote a row. The server gives it, so it counts in no size.
+pub const WRITTEN_AT: &str = "$written_at";
+
+static WRITTEN_AT_ATTRIBUTE: LazyLock<Attribute> = LazyLock::new(|| {
+    Attribute::new(WRITTEN_AT, ValueType { element: ScalarType::Datetime, array: false })
+});
 
 /// A vector attribute's place in [`Schema::vectors`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -345,9 +359,21 @@ pub struct Schema {
     /// While it is unsettled, the metric that a write has given. Until one has, its vectors have a stand-in.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub given_metric: Option<Metric>,
+    /// Whether rows get a [`WRITTEN_AT`]. The first upsert under `format-8` sets it, and older rows have none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stamps_rows: bool,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
+}
+
+impl Index<AttributeId> for Schema {
+    type Output = Attribute;
+
+    #[inline]
+    fn index(&self, id: AttributeId) -> &Attribute {
+        self.attribute_at(id).expect("an id is of its schema")
+    }
 }
 
 impl Schema {
@@ -368,6 +394,7 @@ impl Schema {
             unsettled: false,
             untyped_id: false,
             given_metric: None,
+            stamps_rows: false,
             unknown: Unknown::NONE,
         }
     }
@@ -379,7 +406,17 @@ impl Schema {
 
     /// The attribute of that name, other than the id and the vectors.
     pub fn attribute(&self, name: &str) -> Option<(AttributeId, &Attribute)> {
+        if name == WRITTEN_AT {
+            return Some((AttributeId::WRITTEN_AT, &WRITTEN_AT_ATTRIBUTE));
+        }
         self.live_attributes().find(|(_, attribute)| attribute.name == name)
+    }
+
+    /// The attribute with that id, even if it is dropped or hidden.
+    #[inline]
+    pub fn attribute_at(&self, id: AttributeId) -> Option<&Attribute> {
+        let written_at = || (id == AttributeId::WRITTEN_AT).then(|| &*WRITTEN_AT_ATTRIBUTE);
+        self.attributes.get(usize::from(id.0)).or_else(written_at)
     }
 
     /// The attributes that clients can name, in ascending order.
@@ -392,7 +429,7 @@ impl Schema {
         numbered.map(|(index, attribute)| (AttributeId(index as u16), attribute))
     }
 
-    /// Those, and the hidden ones: all that a whole document may hold.
+    /// Those, and the hidden ones: all that a whole document may hold before it is stamped.
     pub fn stored_attributes(&self) -> impl Iterator<Item = AttributeId> {
         (0..self.attributes.len() as u16).map(AttributeId).filter(|id| !self.is_dropped(*id))
     }
@@ -454,7 +491,7 @@ impl Schema {
 
     /// Whether `field` is an [untyped id](Self::untyped_id), or has had [only empty arrays](Attribute::untyped).
     pub fn is_untyped(&self, field: Field) -> bool {
-        field.attribute().map_or(self.untyped_id, |id| self.attributes[usize::from(id.0)].untyped)
+        field.attribute().map_or(self.untyped_id, |id| self[id].untyped)
     }
 
     /// The vector attribute with that id.

@@ -96,7 +96,7 @@ impl Term {
     pub fn scalar_type(&self, schema: &Schema) -> ScalarType {
         match self {
             Self::Field(Field::Id) => schema.id,
-            Self::Field(Field::Attribute(id)) => schema.attributes[usize::from(id.0)].element,
+            Self::Field(Field::Attribute(id)) => schema[*id].element,
             Self::Constant(value) => value.scalar_type(),
             Self::Null => ScalarType::Int,
             Self::Unary(Unary::DateTrunc(_), _) => ScalarType::Datetime,

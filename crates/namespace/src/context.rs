@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use freshet_bucket::Bucket;
 use freshet_cache::Cache;
-use freshet_cluster::Cluster;
+use freshet_cluster::{Cluster, FORMAT_8};
 use freshet_governor::{Governor, Pool};
 use freshet_host::{Host, Instant};
-use freshet_model::Error;
+use freshet_model::{Error, Name};
+use freshet_storage::changes::ChangeLog;
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::receipts::bundles::Bundles;
 use freshet_storage::retention::kept_versions::{self, VersionWatch};
@@ -56,6 +57,8 @@ pub struct Context {
     pub load_turns: LoadTurns,
     /// The customers' keys of what is open or cached.
     pub keys: CustomerKeys,
+    /// The names that this node has changed lately.
+    pub changes: ChangeLog,
     /// The segments that queries are still reading.
     pub(crate) holds: Holds,
     pub(crate) spreads: Spreads,
@@ -95,8 +98,10 @@ impl Context {
         let pins = Pins::new(cache.memory_bytes(), settings.read_memory_bytes);
         let id_pins = Pins::within(settings.request_memory_bytes / 4, settings.read_memory_bytes);
         let inherited_receipts = InheritedReceipts::default();
+        let process_id = host.random();
         Self {
-            process_id: host.random(),
+            process_id,
+            changes: ChangeLog::new(host.clone(), bucket.clone(), process_id),
             started: host.now(),
             put_budget: PutBudget::new(settings.log_put_budget),
             // Each audit of the cache notes again what is still there.
@@ -125,6 +130,32 @@ impl Context {
             bundles: Bundles::default(),
             versions: VersionWatch::default(),
         }
+    }
+
+    /// Whether rows get stamps, and changes are noted.
+    pub fn tracks_changes(&self) -> bool {
+        self.cluster.view().roster.is_on(FORMAT_8)
+    }
+
+    /// See [`ChangeLog::note`].
+    pub fn note_change(&self, name: &Name) {
+        if self.tracks_changes() {
+            self.changes.note(name);
+        }
+    }
+
+    /// See [`ChangeLog::expect_change`].
+    pub(crate) fn expect_change(&self) {
+        if self.tracks_changes() {
+            self.changes.expect_change();
+        }
+    }
+
+    /// No change is acknowledged before this has passed. See [`ChangeLog::await_cover`].
+    pub(crate) async fn await_change_note(&self) -> Result<(), Error> {
+        let Some(cover) = self.changes.await_cover() else { return Ok(()) };
+        let covered = Box::pin(self.host.timeout(SETTLE_LIMIT, cover)).await;
+        covered.map_err(|_| unavailable("the change could not be noted"))
     }
 
     /// The time, for a router that is to probe a client's connection.

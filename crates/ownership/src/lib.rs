@@ -13,6 +13,7 @@
 //! The model leaves out how `registry` shares openings among requests, creation and deletion,
 //! rejoining, and progress, for which we rely on the simulation. `model/README.md` has the full list.
 
+mod changed;
 mod cleanup;
 mod controller;
 mod copy;

@@ -514,6 +514,19 @@ impl Namespaces {
         context.cluster.unless_outage(Box::pin(listing)).await?
     }
 
+    /// The same for those that have changed at or after `since`, with the time from which the next call may go on.
+    pub async fn list_changed(
+        &self,
+        (wanted, since): (list::Wanted<'_>, i64),
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<(NamePage, i64), Error> {
+        let context = &self.registry.context;
+        context.cluster.check_no_outage()?;
+        let listing = crate::changed::list(context, (self.with_index(wanted), since), after, limit);
+        context.cluster.unless_outage(Box::pin(listing)).await?
+    }
+
     /// Describes each of `names` without opening it. Any node can.
     pub async fn overviews(&self, names: &[Name]) -> Result<Vec<Result<Overview, Error>>, Error> {
         let Context { host, cluster, .. } = &*self.registry.context;

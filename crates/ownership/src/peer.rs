@@ -10,6 +10,7 @@ use freshet_model::{Error, Name, Size};
 use freshet_namespace::{
     Asker, Confirmation, Confirmations, Context, Description, News, Pull, Rewind, no_longer_owner,
 };
+use freshet_storage::changes::Unstored;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths::{Marker, Part};
@@ -68,6 +69,8 @@ pub(crate) enum Message {
     Release(Name),
     /// Keep nothing for this copy, which has been refused.
     ForgetCopy { name: Name, may_claim: bool, copy: CopyId },
+    /// Say which of your changes may be in no note yet.
+    Changes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +99,7 @@ pub(crate) enum Reply {
     /// The source of a copy is under a key that the store refuses.
     KeyRefused(String),
     Released(Box<SavedHead>),
+    Changes(Unstored),
 }
 
 /// How much an open namespace holds.

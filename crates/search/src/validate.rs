@@ -40,7 +40,7 @@ pub(crate) fn check_value(
     attribute: AttributeId,
     value: &Value,
 ) -> Result<(), Damaged> {
-    let fits = schema.attributes.get(usize::from(attribute.0)).is_some_and(|declared| {
+    let fits = schema.attribute_at(attribute).is_some_and(|declared| {
         let fits = |scalar: &Scalar| scalar.scalar_type() == declared.element;
         declared.array == matches!(value, Value::Array(_)) && value.elements().iter().all(fits)
     });

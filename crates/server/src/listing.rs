@@ -35,9 +35,11 @@ pub(crate) async fn answer(
     query: &str,
 ) -> Result<Reply, Error> {
     let (mut request, include) = (api::parse_list(query)?, api::parse_include(query)?);
+    let since = api::parse_changed_since(query)?;
     if include == Include::Nothing {
-        let page = list(namespaces, grant, &request).await?;
-        return Ok(Reply::ok(api::render_list(&shown(grant, page))));
+        let _memory = reserve(namespaces, grant, request.limit).await?;
+        let (page, next) = find(namespaces, grant, (&request, since), false).await?;
+        return Ok(Reply::ok(api::render_changed(&shown(grant, page), next)));
     }
     let with_deleted = include == Include::Deleted;
     if with_deleted && grant.access != Access::Admin {
@@ -45,13 +47,13 @@ pub(crate) async fn answer(
     }
     request.limit = request.limit.min(MAX_PAGE_SIZE);
     let _memory = reserve(namespaces, grant, request.limit).await?;
-    let page = find(namespaces, grant, &request, with_deleted).await?;
+    let (page, next) = find(namespaces, grant, (&request, since), with_deleted).await?;
     let mut overviews = namespaces.overviews(&page.names).await?;
     if with_deleted && namespaces.context().may_keep_deleted().await? {
         overviews.iter_mut().flatten().for_each(|overview| overview.purged_at = None);
     }
     overviews.iter_mut().flatten().for_each(|it| grant.show_parent(&mut it.properties));
-    Ok(Reply::ok(api::render_overviews(&shown(grant, page), &overviews)))
+    Ok(Reply::ok(api::render_overviews(&shown(grant, page), &overviews, next)))
 }
 
 fn shown(grant: &Grant, page: NamePage) -> NamePage {
@@ -73,7 +75,7 @@ pub(crate) async fn list(
     request: &ListRequest,
 ) -> Result<NamePage, Error> {
     let _memory = reserve(namespaces, grant, request.limit).await?;
-    find(namespaces, grant, request, false).await
+    Ok(find(namespaces, grant, (request, None), false).await?.0)
 }
 
 /// The memory for a listing of so many `names`.
@@ -99,12 +101,13 @@ async fn reserve(
     Ok(memory)
 }
 
+/// If it is only of what has changed `since` some time, the first page comes with the time for the next poll.
 async fn find(
     namespaces: &Namespaces,
     grant: &Grant,
-    request: &ListRequest,
+    (request, since): (&ListRequest, Option<i64>),
     with_deleted: bool,
-) -> Result<NamePage, Error> {
+) -> Result<(NamePage, Option<i64>), Error> {
     let full = |text: &str| TenantId::join(grant.tenant_id, text);
     let (prefix, after) = (full(&request.prefix), request.after.as_deref().map(full));
     let after = after.as_deref();
@@ -113,7 +116,12 @@ async fn find(
     let prefixes = Vec::from_iter(prefixes(grant, &prefix).filter(|it| !is_passed(it)));
     let filter = |name: &Name| grant.covers(name);
     let wanted = Wanted { with_deleted, ..Wanted::new(&prefixes, &filter) };
-    namespaces.list(wanted, after, request.limit).await
+    let Some(since) = since else {
+        return Ok((namespaces.list(wanted, after, request.limit).await?, None));
+    };
+    let (page, until) = namespaces.list_changed((wanted, since), after, request.limit).await?;
+    // A later page's time would pass over the changes to names before its cursor.
+    Ok((page, after.is_none().then_some(until)))
 }
 
 /// How many namespaces the key may see, up to `limit`.

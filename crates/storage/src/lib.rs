@@ -6,6 +6,7 @@
 
 pub mod age;
 pub mod backup_notes;
+pub mod changes;
 pub mod errors;
 pub mod features;
 pub mod head;

@@ -24,6 +24,8 @@ pub const NAMESPACES: &str = freshet_bucket::NAMESPACES;
 pub const MARKERS: &str = "chores/";
 /// Holds every [digest](crate::receipts::digest).
 pub const DIGESTS: &str = "digests/";
+/// Holds every [change note](crate::changes).
+pub const CHANGES: &str = "changes/";
 /// Holds the audit log, if it is kept in the bucket.
 pub const AUDIT: &str = "audit/";
 /// Holds the nodes' totals of requests.

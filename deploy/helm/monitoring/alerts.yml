@@ -124,3 +124,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The cache disk of {{ $labels.instance }} is full, failing or unusable."
+      - alert: FreshetBackupLagging
+        expr: >-
+          freshet_backup_lag_seconds > 120
+          or (last_over_time(freshet_backup_lag_seconds[1d]) unless freshet_backup_lag_seconds)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The backups are minutes behind the cluster, or no longer follow it."

@@ -47,6 +47,29 @@ impl Client {
         }
     }
 
+    /// A change to `namespace` that was first sent after the time `since`, and was acknowledged `before` that moment.
+    pub(crate) fn change_between(
+        &self,
+        namespace: &str,
+        since: Duration,
+        before: Moment,
+    ) -> Option<Event> {
+        let is_change = |event: &&Event| match (&event.operation, &event.ended) {
+            (_, Some((ended, _))) if event.began.time <= since || *ended >= before => false,
+            // A resend may stand for an attempt from before that time.
+            _ if event.numbered.is_some_and(|it| it.retry_count > 0) => false,
+            (Operation::Write(_), Some((_, Answer::Affected(ids)))) => {
+                ids.iter().any(|it| !it.is_empty())
+            }
+            (
+                Operation::Delete | Operation::Copy(..) | Operation::Undelete,
+                Some((_, Answer::Yes)),
+            ) => true,
+            _ => false,
+        };
+        self.history.lock().get(namespace)?.iter().find(is_change).cloned()
+    }
+
     /// A number that this run has not used.
     pub fn unique(&self) -> u64 {
         self.counter.fetch_add(1, Relaxed)

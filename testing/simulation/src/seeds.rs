@@ -42,6 +42,10 @@ const FIRST_EMBEDDING: u64 = 1_000_000;
 /// In another, rows have JSON and numbers that widen, and requests have guards and subqueries.
 const METADATA_PERIOD: u64 = 3;
 const FIRST_METADATA: u64 = 1_000_000;
+/// In yet another, a client polls for what is new, and any backup follows the cluster.
+const POLLING_PERIOD: u64 = 3;
+const FIRST_POLLING: u64 = 1_000_000;
+const FIRST_FOLLOWING: u64 = FIRST_SEED_WITH_BACKUPS + 1_000_000;
 /// In one seed of so many, namespaces are spread over several nodes.
 pub const SPREADING_PERIOD: u64 = 5;
 /// The first of those seeds.
@@ -107,12 +111,15 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         let upgrade = is_upgraded.then(|| upgrade::turn_newest_feature_on(&world, plan.length));
         let has_backups =
             (FIRST_SEED_WITH_BACKUPS..FIRST_SEED_WITH_STEWARDS).contains(&seed) && !is_upgraded;
-        let operator =
-            OptionFuture::from(has_backups.then(|| Box::pin(workload.back_up_and_restore(end))));
+        let polls = seed >= FIRST_POLLING && seed.is_multiple_of(POLLING_PERIOD) && !is_upgraded;
+        let poller = OptionFuture::from(polls.then(|| Box::pin(workload.poll(end))));
+        let operator = OptionFuture::from(has_backups.then(|| {
+            Box::pin(workload.back_up_and_restore(end, polls && seed >= FIRST_FOLLOWING))
+        }));
         let stewards = if seed >= FIRST_SEED_WITH_STEWARDS && !is_upgraded { STEWARDS } else { 0 };
         let stewards =
             join_all((0..stewards).map(|_| workload.act_as_steward(end + STEWARDS_OVERTIME)));
-        tokio::join!(biased; faults, OptionFuture::from(upgrade), workload.run(end), operator, stewards);
+        tokio::join!(biased; faults, OptionFuture::from(upgrade), workload.run(end), operator, stewards, poller);
         workload.finish_follow_ups().await;
         workload.run_epilogue().await;
         if seed.is_multiple_of(LONG_FAULTS_PERIOD) {

@@ -11,7 +11,7 @@ mod shapes;
 use freshet_model::request::limits::{MAX_LISTED_NAMES, MAX_PAGE_SIZE};
 use serde_json::{Map, Value, json};
 
-use self::shapes::{integer_up_to, named, one_of, string};
+use self::shapes::{integer_up_to, named, one_of, string, with};
 use crate::list::DEFAULT_PAGE_SIZE;
 
 const FAILURES: [(&str, &str); 13] = [
@@ -66,7 +66,7 @@ fn paths() -> Value {
         operation(id, summary, body, reply, &["namespace", "Idempotency-Key"])
     };
     let pin = |id| change(id, "Change a namespace's settings.", Some("MetadataUpdate"), "Metadata");
-    let page = ["prefix", "page_size", "limit", "cursor", "include"];
+    let page = ["prefix", "page_size", "limit", "cursor", "include", "changed_since"];
     json!({
         "/v1/namespaces": {
             "get": operation("list", "List namespaces in byte order.", None, "Page", &page),
@@ -139,6 +139,7 @@ fn parameters() -> Value {
         "page_size": parameter("page_size", "query", page_size, "At most this many names."),
         "limit": parameter("limit", "query", integer_up_to(MAX_LISTED_NAMES), "In place of `page_size`, for longer pages."),
         "include": parameter("include", "query", one_of(&["usage", "deleted"]), "Sizes, or also deleted namespaces."),
+        "changed_since": parameter("changed_since", "query", with(string(), "format", "date-time"), "Only namespaces that may have changed since then."),
         "cursor": parameter("cursor", "query", string(), "The `next_cursor` of the page before."),
         "Idempotency-Key": parameter(
             "Idempotency-Key", "header", string(), "For a day, a repeat with the same key is not applied again, and gets the first answer."

@@ -237,6 +237,7 @@ fn page() -> Value {
     object(&["namespaces"], [
         ("namespaces", array(entry), "In byte order."),
         ("next_cursor", string(), "Only while more remain."),
+        ("next_changed_since", time(), "On the first page under `changed_since`: its value for the next poll."),
     ])
 }
 

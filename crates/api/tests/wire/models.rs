@@ -146,14 +146,19 @@ fn a_query_that_no_model_could_answer_is_refused_before_one_is_called() {
 
 #[test]
 fn a_vector_takes_no_other_model_after_its_embedding_has_ended() {
-    let again = |model| format!(r#""body": {{"embed": {{"model": "{model}", "attribute": "vector"}}}}"#);
+    let again =
+        |model| format!(r#""body": {{"embed": {{"model": "{model}", "attribute": "vector"}}}}"#);
     for ending in [r#""title": {"embed": null}"#, r#""title": {"drop": true}"#] {
         let ended = declared(library(), ending);
-        let refusal = bind(&ended, &format!(r#"{{"schema": {{{}}}}}"#, again("other"))).unwrap_err();
+        let refusal =
+            bind(&ended, &format!(r#"{{"schema": {{{}}}}}"#, again("other"))).unwrap_err();
         assert!(refusal.to_string().contains("may hold vectors of `m`"), "{refusal}");
         assert_eq!(declared(ended, &again("m")).described()["body"]["embed"]["model"], "m");
     }
     // Before the first row there is nothing to mix.
-    let empty = declared(Namespace::default(), r#""body": {"type": "string", "embed": {"model": "m", "attribute": "vector"}}"#);
+    let empty = declared(
+        Namespace::default(),
+        r#""body": {"type": "string", "embed": {"model": "m", "attribute": "vector"}}"#,
+    );
     declared(declared(empty, r#""body": {"embed": null}"#), &again("other"));
 }

@@ -177,7 +177,8 @@ fn a_time_in_a_filter_is_cut_as_it_is_in_a_row() {
 
 #[test]
 fn a_json_number_comes_back_as_written_wherever_it_stands() {
-    let numbers = "0.1234567890123456789012 1.50 1e2 1E-400 0.00001 0.0001 -0.0 2.5 100.0 9007199254740993.0";
+    let numbers =
+        "0.1234567890123456789012 1.50 1e2 1E-400 0.00001 0.0001 -0.0 2.5 100.0 9007199254740993.0";
     for number in numbers.split(' ') {
         for value in [number.into(), format!(r#"["a",{number},null]"#)] {
             let row = format!(r#"[{{"id":1,"a":{value}}}]"#);

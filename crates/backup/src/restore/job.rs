@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::intent::{Resumed, check_rekeys};
 use super::{Restored, Restorer};
-use crate::catalog::{Line, Selection};
+use crate::catalog::{Extent, Line, Selection};
 use crate::image::digest;
 use crate::readers::{self, LIFETIME};
 
@@ -57,6 +57,8 @@ pub struct Job {
     pub backup: i64,
     /// What it restores.
     pub lines: Vec<(Name, Line)>,
+    /// How far they go.
+    pub extent: Extent,
     /// Whether an earlier run began it.
     pub is_resumed: bool,
     /// False if the archive took no note of it, so that `--keep` may remove what it reads.
@@ -103,7 +105,10 @@ impl Job {
             .as_ref()
             .map_or_else(|| (archive.host.random(), chosen), |it| (it.id, it.backup));
         let select = async || {
-            let lines = archive.catalog(backup).await.and_then(|it| it.select(&selection));
+            let lines = archive
+                .catalog(backup)
+                .await
+                .and_then(|it| Ok((it.select(&selection)?, Extent::of(it, &selection))));
             lines.map_err(|error| match error {
                 Error::Unavailable(_) => error,
                 _ => Error::Invalid(format!(
@@ -113,7 +118,7 @@ impl Job {
                 )),
             })
         };
-        let (lines, is_resumed) = (select().await?, unfinished.is_some());
+        let ((lines, extent), is_resumed) = (select().await?, unfinished.is_some());
         if is_resumed {
             let resumed = Resumed {
                 backup,
@@ -128,7 +133,7 @@ impl Job {
         let until = now.saturating_add(LIFETIME.as_millis() as i64);
         let record = Record { id, backup, at, until };
         let mut job =
-            Self { backup, lines, is_resumed, is_announced: false, new_name, key, record };
+            Self { backup, lines, extent, is_resumed, is_announced: false, new_name, key, record };
         job.is_announced = job.announce(restorer, until).await.is_ok();
         // The backup may have expired before the note was stored.
         select().await?;

@@ -17,6 +17,7 @@ use freshet_cluster::{Transport, read_roster};
 use freshet_format::{Feature, ObjectId};
 use freshet_model::{Changes, Error, LifeId, Name, Properties, refuse};
 use freshet_ownership::ask_for_release;
+use freshet_storage::changes::note_once;
 use freshet_storage::errors::unavailable;
 use freshet_storage::features::{BASELINE, FORMAT_8};
 use freshet_storage::head::restores::Restore;
@@ -151,9 +152,10 @@ impl Restorer<'_> {
     ) -> Result<Restored, Error> {
         let (Self { archive, bucket, transfers, .. }, name) = (self, &name);
         let host = &archive.host;
-        if name.tenant().is_some() {
-            self.check_features(&[FORMAT_8]).await?;
-        }
+        let tracks_changes = match self.check_features(&[FORMAT_8]).await {
+            Err(Error::Invalid(_)) if name.tenant().is_none() => false,
+            checked => checked.map(|()| true)?,
+        };
         // Read first, so that an image which cannot be restored leaves no trace.
         let folder = &Folder::list(&archive.bucket, from).await?;
         let mut image = archive.image(from, folder, id).await?;
@@ -203,6 +205,9 @@ impl Restorer<'_> {
                     return Err(unavailable("its upload was purged, or took too long"));
                 }
                 head::fill(head, &restored, id, life, bucket.time_of_day());
+                if let Some(contents) = head.contents.as_mut().filter(|_| tracks_changes) {
+                    contents.stamp_rows(contents.updated_at);
+                }
                 head.restores.add(Restore { stamp: Some(head.stamp()), ..record });
                 Ok(())
             };
@@ -218,6 +223,9 @@ impl Restorer<'_> {
         if head.restored_from != Some(id) {
             let was_ours = head.restores.contains(restore);
             return Ok(if was_ours { Restored::DeletedSince } else { Restored::NameInUse });
+        }
+        if tracks_changes {
+            note_once(host, bucket, std::slice::from_ref(name)).await?;
         }
         // Until the floor shows the head, its loss would go unnoticed.
         SavedFloor::default().raise(bucket, name, Floor::of(&head)).await?;

@@ -1,5 +1,6 @@
 //! `freshet backup`, `freshet backups` and `freshet restore`, and what they have in common.
 
+mod follow;
 pub mod manage;
 pub mod restore;
 pub mod take;

@@ -68,11 +68,13 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
         showing("restoring", transfers, job.run(&restorer)).await.with_context(failure)?;
 
     for ((name, line), result) in lines.iter().zip(&results) {
+        // A following backup says how far each goes.
+        let older = line.carried_from.filter(|_| job.extent.stragglers.get(name) == Some(&None));
         let name = rename(name);
         if line.is_unsettled {
             println!("{name}: its backup {UNSETTLED}");
         }
-        match (result, line.carried_from) {
+        match (result, older) {
             (Ok(Restored::NameInUse), _) => {
                 println!("{name}: NOT RESTORED: it exists. Delete it first, or use --as");
             }
@@ -91,12 +93,25 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
             (Ok(_), None) => {}
         }
     }
+    for (name, time) in &job.extent.stragglers {
+        let is_held = lines.binary_search_by_key(&name, |(name, _)| name).is_ok();
+        match time {
+            _ if !is_held => println!("{name}: it had changed, and this backup has nothing of it"),
+            Some(time) => println!("{name}: only up to {}", time_text(*time)),
+            None => {}
+        }
+    }
     let count = |outcome| results.iter().filter(|result| **result == Ok(outcome)).count();
     let (now, earlier) = (count(Restored::Now), count(Restored::Earlier));
     println!(
         "Restored {now} namespaces from the backup {backup}. Copied {} in {:.1} s.",
         HumanBytes(transfers.progress.bytes_done.load(Relaxed)),
         began.elapsed().as_secs_f64(),
+    );
+    println!(
+        "That backup has every write that was acknowledged before {}{}.",
+        time_text(job.extent.complete_until),
+        if job.extent.stragglers.is_empty() { "" } else { ", but for the namespaces above" }
     );
     if earlier > 0 {
         println!("{earlier} more had been restored already, and were left as they are now.");

@@ -1,10 +1,11 @@
 //! `freshet backup`.
 
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use freshet_backup::{Line, Options, Pruned, Taken};
+use freshet_backup::{Follower, Line, Options, Pruned, Taken};
 use indicatif::HumanBytes;
 
 use super::{Chosen, Moving, UNSETTLED, explain, open_archive, showing, time_text};
@@ -20,6 +21,13 @@ pub struct Arguments {
     /// Afterwards, remove the backups that are older than this, such as 30d, but never the newest [default: keep all].
     #[arg(long, value_name = "TIME", value_parser = units::period)]
     keep: Option<Duration>,
+    /// Keep running, and back up what changes within seconds. One backup in each hour is kept, and the others
+    /// for ten minutes.
+    #[arg(long, conflicts_with_all = ["names", "prefix"])]
+    follow: bool,
+    /// With --follow, serve its lag at /metrics on this address, such as 0.0.0.0:8080. That needs no key.
+    #[arg(long, value_name = "ADDRESS", requires = "follow")]
+    metrics_listen: Option<SocketAddr>,
     #[command(flatten)]
     chosen: Chosen,
     #[command(flatten)]
@@ -28,9 +36,17 @@ pub struct Arguments {
 
 /// Prints what the backup holds. It is an error if any namespace is not in it as of now.
 #[tokio::main]
-pub async fn run(Arguments { to, keep, chosen, moving }: Arguments) -> Result<()> {
+pub async fn run(
+    Arguments { to, keep, follow, metrics_listen, chosen, moving }: Arguments,
+) -> Result<()> {
     let (archive, selection, began) = (open_archive(&to)?, chosen.into(), Instant::now());
     let (source, transfers) = moving.open(&archive.host)?;
+    if follow {
+        let (source, archive, transfers, rekeys) = (&source, &archive, &transfers, &moving.rekeys);
+        let follower = Follower { source, archive, transfers, keep, rekeys, report: &|_| {} };
+        let followed = super::follow::run(follower, metrics_listen).await;
+        return followed.with_context(|| format!("cannot follow {} into {to}", moving.bucket));
+    }
     let options = Options { selection, keep, rekeys: moving.rekeys };
     let taking = freshet_backup::take(&source, &archive, &transfers, &options);
     let taken = showing("backing up", &transfers, taking).await;

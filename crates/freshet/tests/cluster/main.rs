@@ -6,6 +6,7 @@
 mod access;
 mod audit_log;
 mod backpressure;
+mod backup_following;
 mod backup_safety;
 mod backup_succession;
 mod backups;

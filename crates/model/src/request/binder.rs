@@ -49,7 +49,7 @@ impl<'a> Binder<'a> {
         'a: 'n,
     {
         let fragment = self.fragment.get().filter(|_| name == "$fragment");
-        fragment.map_or(name, |id| &self.schema.attributes[usize::from(id.0)].name)
+        fragment.map_or(name, |id| &self.schema[id].name)
     }
 
     /// Binds the inside of a `Not`.
@@ -159,9 +159,7 @@ pub(super) fn filterable_field(
         (_, ValueType { element: ScalarType::Json, .. }) => {
             Err("attribute is not filterable, but the `paths` that its schema declares are")
         }
-        (Field::Attribute(id), _) if !schema.attributes[usize::from(id.0)].filterable => {
-            Err("attribute is not filterable")
-        }
+        (Field::Attribute(id), _) if !schema[id].filterable => Err("attribute is not filterable"),
         found => Ok(found),
     }
 }

@@ -63,6 +63,10 @@ impl Schema {
 
     /// Whether a build from before `format-8` would refuse it, or misread rows under it.
     pub fn needs_format_8(&self) -> bool {
+        self.stamps_rows || self.has_newer_types()
+    }
+
+    pub(super) fn has_newer_types(&self) -> bool {
         self.attributes.iter().any(|it| it.element == ScalarType::Json || it.source.is_some())
     }
 }

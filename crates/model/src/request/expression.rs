@@ -10,7 +10,7 @@ use super::text::{TextField, TokenRequest};
 use crate::operator::Expects;
 use crate::{
     Condition, Document, Error, Field, Filter, Id, Operator, Scalar, ScalarType, Schema, Select,
-    Value, ValueTest, ValueType, Vectors,
+    Value, ValueTest, ValueType, Vectors, WRITTEN_AT,
 };
 
 /// A filter or a condition, not yet bound. Its depth and size are within the limits.
@@ -51,7 +51,24 @@ pub struct SelectRequest {
 }
 
 impl Expression {
+    /// A row gets its stamp only as its entry is closed, so a write would take the latest rows' for null.
+    fn check_use_of_stamps(&self, binder: &Binder) -> Result<(), Error> {
+        let (Self::Compare(name, _, operand), Purpose::Write) = (self, binder.purpose) else {
+            return Ok(());
+        };
+        let other = match operand {
+            Operand::Literal(_) => name,
+            Operand::New(other) => other,
+            Operand::Select(select) => &select.name,
+        };
+        if name == WRITTEN_AT || other == WRITTEN_AT {
+            return Err(in_key(WRITTEN_AT, "it is only for queries: query for the ids first"));
+        }
+        Ok(())
+    }
+
     pub(super) fn bind(&self, binder: &Binder) -> Result<Filter, Error> {
+        self.check_use_of_stamps(binder)?;
         let all = |parts: &[Self]| -> Result<_, Error> {
             parts.iter().map(|part| part.bind(binder)).collect()
         };
@@ -105,6 +122,7 @@ impl Expression {
 
     /// Binds it as the condition of a write's rows.
     pub(super) fn bind_condition(&self, binder: &Binder) -> Result<Condition, Error> {
+        self.check_use_of_stamps(binder)?;
         let schema = binder.schema;
         let all = |parts: &[Self]| -> Result<_, Error> {
             parts.iter().map(|part| part.bind_condition(binder)).collect()

@@ -257,8 +257,7 @@ impl Schema {
     /// Gives the attributes of `document`, which is of the schema `own`, the numbers that they have here.
     pub fn adopt(&self, document: &mut Document, own: &Self) {
         document.attributes.retain_mut(|(id, _)| {
-            let ours =
-                own.attributes.get(usize::from(id.0)).and_then(|it| self.attribute(&it.name));
+            let ours = own.attribute_at(*id).and_then(|it| self.attribute(&it.name));
             ours.inspect(|(ours, _)| *id = *ours).is_some()
         });
         document.attributes.sort_unstable_by_key(|(id, _)| *id);

@@ -107,7 +107,9 @@ impl WriteRequest {
         } else if self.ids().any(is_long) {
             Some(format!("an id of more than {MAX_SHORT_ID_BYTES} bytes"))
         } else {
-            schema.needs_format_8().then(|| "a `json` attribute, or a fraction in an `int`,".into())
+            schema
+                .has_newer_types()
+                .then(|| "a `json` attribute, or a fraction in an `int`,".into())
         }
     }
 

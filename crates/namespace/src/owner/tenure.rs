@@ -364,6 +364,10 @@ impl Tenure {
         if !is_shown_already {
             self.sent_generation.store(head.generation.0, Ordering::SeqCst);
         }
+        let is_change = !is_shown_already && head.change_since(&saved.head).is_some();
+        if is_change {
+            self.context.expect_change();
+        }
         let swap = || async {
             match self.context.bucket.swap(&key, Some(&saved.tag), body.clone()).await {
                 Swapped::Saved(tag) => Ok(tag),
@@ -379,6 +383,9 @@ impl Tenure {
         if self.floor.is_active() || head.generation != saved.head.generation {
             self.floor
                 .note_head(&head, head.change_since(&saved.head).filter(|_| !is_shown_already));
+        }
+        if is_change {
+            self.context.note_change(&self.name);
         }
         self.digesting.note_head(&head);
         self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);

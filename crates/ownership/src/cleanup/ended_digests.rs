@@ -1,4 +1,4 @@
-//! Deleting the digests that have ended. The node that has been a member for longest does so once an hour.
+//! Deleting the digests that have ended, and old change notes. The node that has been a member for longest does so once an hour.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
 use freshet_model::Error;
 use freshet_namespace::Context;
+use freshet_storage::changes::delete_old_notes;
 use freshet_storage::errors::unreachable;
 use freshet_storage::list::pages;
 use freshet_storage::paths;
@@ -21,10 +22,14 @@ const CLOCK_MARGIN_MS: i64 = 3_600_000;
 pub(crate) async fn run(context: Arc<Context>) {
     loop {
         context.host.sleep(PERIOD).await;
-        if is_oldest_node(&context.cluster.view())
-            && let Err(error) = delete_ended_digests(&context.bucket).await
-        {
+        if !is_oldest_node(&context.cluster.view()) {
+            continue;
+        }
+        if let Err(error) = delete_ended_digests(&context.bucket).await {
             tracing::warn!(%error, "old digests could not be deleted");
+        }
+        if let Err(error) = delete_old_notes(&context.bucket).await {
+            tracing::warn!(%error, "old change notes could not be deleted");
         }
     }
 }

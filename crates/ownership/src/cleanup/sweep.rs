@@ -255,7 +255,12 @@ impl Sweeper {
         // An owner that has been replaced judges orphans by an old head.
         tenure.before_reply(Aspect::Settings, host.now() + OPEN_LIMIT).await?;
         for marker in others {
+            // Its owner may have died with a change that only the marker shows.
+            context.note_change(name);
             first_visits.lock().entry(marker.id).or_insert(began);
+        }
+        if !watched.is_empty() {
+            context.changes.await_stored(name).await;
         }
         let keys: Vec<String> = watched.iter().map(|marker| marker.key(name)).collect();
         Ok(context.bucket.delete(&keys).await.map_err(unreachable)?)

@@ -214,6 +214,10 @@ pub(crate) async fn take(
     let how = if found.owner.is_some() { "takeover" } else { "free" };
     metrics::counter!("freshet_claims_total", "kind" => how).increment(1);
     unserved.forget(name);
+    if found.owner.is_some() && found.has_open_log() {
+        // Its last owner may have stored a change that nobody has seen yet.
+        context.note_change(name);
+    }
     let owner = Owner::start(replica.with_state(state), SavedHead { head, tag }, floor, None);
     drop(memory);
     if was_follower {

@@ -81,6 +81,9 @@ impl<'a> Compiler<'a> {
             Predicate::Test(test) => match self.segment.access(test.field, self.schema) {
                 Access::Column(column) => self.test(column, test),
                 Access::Null => Ok(Plan::constant(test.null)),
+                Access::Rows if let Some(stamp) = self.segment.shared_stamp(test.field) => {
+                    Ok(Plan::constant(test.passes_stamp(stamp)))
+                }
                 Access::Rows => match self.segment.narrow_column(test.field, self.schema) {
                     Some(column) => self.test(column, &test.for_integers()),
                     None => Ok(Plan::constant(self.unanswered)),

@@ -215,6 +215,7 @@ fn needs_rows(filter: &Prepared, schema: &Schema, segment: &Segment) -> bool {
         let field = Field::Attribute(*id);
         matches!(segment.access(field, schema), Access::Rows)
             && segment.narrow_column(field, schema).is_none()
+            && segment.shared_stamp(field).is_none()
     };
     let mut token_tests = filter.predicate.token_tests().into_iter();
     filter.value_tests > 0

@@ -219,7 +219,7 @@ impl Builder for SignaturesBuilder<'_> {
     ) -> Result<Self::Layout, Damaged> {
         let NewRows { schema, populated, .. } = self.0;
         let takes_patterns = |id: &&AttributeId| {
-            let declared = &schema.attributes[usize::from(id.0)];
+            let declared = &schema[**id];
             declared.glob || declared.regex || declared.fuzzy
         };
         let (mut layout, mut in_order) = (Vec::new(), Vec::new());

@@ -50,7 +50,7 @@ pub(super) enum Need {
 impl Need {
     pub fn values_of(field: Field, schema: &Schema) -> Self {
         match field.attribute() {
-            Some(id) if schema.attributes[usize::from(id.0)].array => Self::Elements,
+            Some(id) if schema[id].array => Self::Elements,
             _ => Self::Scalars,
         }
     }

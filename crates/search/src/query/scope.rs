@@ -63,7 +63,7 @@ impl SegmentScope<'_> {
 pub(super) fn type_of_field(schema: &Schema, field: Field) -> Option<ScalarType> {
     match field {
         Field::Id => Some(schema.id),
-        Field::Attribute(id) => schema.attributes.get(usize::from(id.0)).map(|it| it.element),
+        Field::Attribute(id) => schema.attribute_at(id).map(|it| it.element),
     }
 }
 

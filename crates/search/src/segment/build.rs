@@ -148,6 +148,7 @@ pub(super) fn build(
         ),
         family: None,
         lender: None,
+        written_at: None,
         unknown: Unknown::NONE,
     };
     Ok(Some(Built { info, bytes: writer.finish() }))
@@ -182,6 +183,7 @@ pub(super) fn survey(
     is_stored: impl Fn(VectorId) -> bool,
 ) -> Result<(Vec<AttributeId>, Vec<u32>), Damaged> {
     let mut populated = vec![None; schema.attributes.len()];
+    let mut written_at = None;
     let vector_bytes = |presence: Option<AttributeId>| -> u64 {
         let vectors = VectorId::all().zip(&schema.vectors);
         let vectors = vectors.filter(|(id, it)| it.presence == presence && is_stored(*id));
@@ -197,9 +199,14 @@ pub(super) fn survey(
         for cell in cells {
             let cell = cell?;
             let index = usize::from(cell.attribute.0);
-            let fits = schema.attributes.get(index).is_some_and(|known| known.array == cell.array);
+            let fits =
+                schema.attribute_at(cell.attribute).is_some_and(|known| known.array == cell.array);
             ensure(fits && previous < Some(index), "row does not fit the schema")?;
             previous = Some(index);
+            if cell.attribute == AttributeId::WRITTEN_AT {
+                written_at = Some(cell.attribute);
+                continue;
+            }
             populated[index] = Some(cell.attribute);
             logical_bytes += if has_nullable { vector_bytes(Some(cell.attribute)) } else { 0 };
             for element in cell.elements() {
@@ -208,5 +215,5 @@ pub(super) fn survey(
         }
         sizes.push(u32::try_from(logical_bytes).map_err(Damaged::new)?);
     }
-    Ok((populated.into_iter().flatten().collect(), sizes))
+    Ok((populated.into_iter().flatten().chain(written_at).collect(), sizes))
 }

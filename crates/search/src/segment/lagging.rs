@@ -2,11 +2,13 @@
 //!
 //! Such a segment has neither cells nor a column for it, so its rows are completed as they are read, until a merge
 //! has rewritten it. A filter on a widened number is spared that, since the column of its integers can answer.
+//!
+//! The rows of a segment with a [stamp of its own](super::SegmentInfo::written_at) are completed with that likewise.
 
 use std::ops::Range;
 
 use freshet_format::Damaged;
-use freshet_model::{AttributeId, Derivations, Document, Field, ScalarType, Schema};
+use freshet_model::{AttributeId, Derivations, Document, Field, Scalar, ScalarType, Schema};
 
 use super::Segment;
 use super::build::Version;
@@ -26,12 +28,19 @@ impl Segment {
         schema.source_of(attribute).filter(|source| is_newer && self.holds(*source))
     }
 
-    /// `None` unless it lags.
+    /// If `field` is `$written_at`, the value that all its rows count as having, if there is one.
+    pub(crate) fn shared_stamp(&self, field: Field) -> Option<i64> {
+        self.info.written_at.filter(|_| field == Field::Attribute(AttributeId::WRITTEN_AT))
+    }
+
+    /// What it lags for.
+    pub(super) fn lacking<'a>(&self, schema: &'a Schema) -> Derivations<'a> {
+        schema.derivations(self.known_attributes()).among(|it| self.holds(it))
+    }
+
+    /// `None` if its rows are complete.
     pub(crate) fn completer<'a>(&self, schema: &'a Schema) -> Option<Completer<'a>> {
-        Completer::new(
-            schema,
-            schema.derivations(self.known_attributes()).among(|it| self.holds(it)),
-        )
+        Completer::new(schema, self.lacking(schema), self.info.written_at)
     }
 
     /// As [`StoredRow::decode`], for one of its rows.
@@ -42,7 +51,10 @@ impl Segment {
         schema: &Schema,
         attributes: &[AttributeId],
     ) -> Result<Document, Damaged> {
-        let lags = attributes.iter().any(|id| self.lagging_source(*id, schema).is_some());
+        let lags = attributes.iter().any(|id| {
+            self.lagging_source(*id, schema).is_some()
+                || self.shared_stamp(Field::Attribute(*id)).is_some()
+        });
         match lags.then(|| self.completer(schema)).flatten() {
             Some(mut completer) => completer.complete(row)?.decode(schema, attributes),
             None => row.decode(schema, attributes),
@@ -65,16 +77,19 @@ impl Segment {
 pub(crate) struct Completer<'a> {
     schema: &'a Schema,
     derivations: Derivations<'a>,
+    stamp: Option<i64>,
     attributes: Vec<AttributeId>,
     bytes: Vec<u8>,
 }
 
 impl<'a> Completer<'a> {
-    pub fn new(schema: &'a Schema, derivations: Derivations<'a>) -> Option<Self> {
-        let attributes = derivations.attributes();
-        (!derivations.is_empty()).then_some(Self {
+    fn new(schema: &'a Schema, derivations: Derivations<'a>, stamp: Option<i64>) -> Option<Self> {
+        let mut attributes = derivations.attributes();
+        attributes.extend(stamp.map(|_| AttributeId::WRITTEN_AT));
+        (!attributes.is_empty()).then_some(Self {
             schema,
             derivations,
+            stamp,
             attributes,
             bytes: Vec::new(),
         })
@@ -104,12 +119,25 @@ impl<'a> Completer<'a> {
     }
 
     fn append(&mut self, row: StoredRow<'_>) -> Result<(), Damaged> {
-        let Self { schema, derivations, attributes, bytes } = self;
-        row.append_changed(schema, attributes, |document| derivations.complete(document), bytes)
+        let Self { schema, derivations, stamp, attributes, bytes } = self;
+        let complete = |document: &mut Document| {
+            derivations.complete(document);
+            if let Some(stamp) = stamp {
+                *document = document.stamped(*stamp);
+            }
+        };
+        row.append_changed(schema, attributes, complete, bytes)
     }
 }
 
 impl Test {
+    /// Whether the time `stamp` passes.
+    pub(crate) fn passes_stamp(&self, stamp: i64) -> bool {
+        let value = Key::of(&Scalar::Datetime(stamp)).to_owned();
+        let before = Cut::At(value, Side::Before);
+        self.intervals.iter().any(|it| it.contains(&before))
+    }
+
     /// This test of floats, as one of the integers that became them.
     pub(crate) fn for_integers(&self) -> Self {
         // Beyond the range of integers this saturates, far from any that could be widened.

@@ -10,7 +10,6 @@ use freshet_model::Schema;
 use freshet_vector::Rotation;
 
 use super::build::{Version, build, survey};
-use super::lagging::Completer;
 use super::{Built, Segment, SegmentInfo};
 use crate::blocks::ensure;
 use crate::dictionary::PAGE_KEYS;
@@ -73,18 +72,18 @@ pub fn merge_with(
         old_texts = round.attempt(read)?.unwrap_or_default();
     }
     round.finish()?;
-    let lags = loaded.iter().any(|input| input.segment.completer(schema).is_some());
-    let mut completer = lags.then(|| Completer::new(schema, schema.derivations(0))).flatten();
+    let mut completers = Vec::from_iter(loaded.iter().map(|it| it.segment.completer(schema)));
     // Growing it would hold two copies of the largest list that a merge has.
     let entries = |it: &Input| it.live.len() + it.tombstones.len() * PAGE_KEYS;
     let mut versions = Vec::with_capacity(loaded.iter().map(entries).sum());
-    for (input, source) in loaded.iter().zip(0..) {
+    for ((input, completer), source) in loaded.iter().zip(&mut completers).zip(0..) {
         let needless = needless.and_then(|each| each.get(source as usize));
         input.list_tombstones(schema, needless, &mut versions)?;
+        let first_row = versions.len();
         input.list_rows(schema, source, &mut versions)?;
-    }
-    if let Some(completer) = &mut completer {
-        completer.complete_all(&mut versions)?;
+        if let Some(completer) = completer {
+            completer.complete_all(&mut versions[first_row..])?;
+        }
     }
     let sources: Vec<_> = loaded.iter().map(|input| Source::Segment(&input.indexes)).collect();
     // Such a merge was forecast for the worst text. Were it to give up too, it would be repeated for ever.

@@ -74,6 +74,10 @@ pub struct SegmentInfo {
     /// The namespace that has the object, if it is only borrowed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lender: Option<freshet_model::Name>,
+    /// The commit stamp of the change that brought it into its namespace whole, such as a copy. That is the
+    /// `$written_at` of every row, whatever the row holds. A merge stores it in the rows. It needs `format-8`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub written_at: Option<i64>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -238,6 +242,7 @@ impl Segment {
     pub(crate) fn access(&self, field: Field, schema: &Schema) -> Access<'_> {
         let Field::Attribute(attribute) = field else { return Access::Column(self.ids()) };
         match self.indexes.columns.get(attribute) {
+            _ if self.shared_stamp(field).is_some() => Access::Rows,
             Some(column) => Access::Column(column),
             None if self.holds(attribute) => Access::Rows,
             None if self.lagging_source(attribute, schema).is_some() => Access::Rows,
@@ -290,7 +295,7 @@ impl Segment {
     /// values of a dropped attribute, lags behind the schema, or has vector codes that searches cannot use.
     pub fn needs_text_index(&self, schema: &Schema) -> bool {
         self.holds_dropped_values(schema)
-            || self.completer(schema).is_some()
+            || !self.lacking(schema).is_empty()
             || self.indexes.vectors.are_outdated()
             || searchable(schema)
                 .any(|(attribute, analysis)| self.has_no_text_index(attribute, &analysis))

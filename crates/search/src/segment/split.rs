@@ -116,6 +116,15 @@ impl Segment {
     fn merge_bytes_for_rows(&self, schema: &Schema, rows: u32) -> u64 {
         let all =
             self.info.bytes + self.indexes.merge_bytes(self.rows()) + self.new_column_bytes(schema);
+        // Rows that take the segment's stamp are copied, and get a column for it.
+        let copied_bytes = self
+            .logical_bytes()
+            .saturating_sub(self.table().vector_bytes() as u64 * u64::from(self.rows()));
+        let all = all
+            + self
+                .info
+                .written_at
+                .map_or(0, |_| 2 * copied_bytes + u64::from(self.rows()) * LIST_BYTES_PER_ENTRY);
         // A column of arrays has a bit for every row, whichever input the arrays come from.
         let arrays = schema.attributes.iter().filter(|it| it.array && it.filterable).count() as u64;
         let each = LIST_BYTES_PER_ENTRY

@@ -405,6 +405,7 @@ impl Owner {
         let Request { body, gzipped, operation, tenant, name, .. } = request;
         let memory = self.namespaces.memory().reserve(Pool::Requests, *tenant);
         let is_write = *operation == Operation::Write;
+        let lacks_stamps = operation.searches() && !self.namespaces.context().tracks_changes();
         // Even a small body is charged, since thousands may be waiting for a proof or a thread.
         let body_bytes = body.len() as u64;
         let metered = move |body: &[u8], inflated_bytes: u64| {
@@ -414,6 +415,9 @@ impl Owner {
                 if !is_write {
                     api::check_length(body)?;
                     hold(body.len() as u64 * RESIDENT_PER_QUERY_BYTE);
+                }
+                if lacks_stamps {
+                    api::refuse_written_at(body)?;
                 }
                 parser(body)
             };

@@ -24,6 +24,14 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// Has every row count as written at `stamp`. It needs `format-8`.
+    pub fn stamp_rows(&mut self, stamp: i64) {
+        for info in &mut self.segments {
+            info.written_at = Some(stamp);
+            Arc::make_mut(&mut self.schema).stamps_rows = true;
+        }
+    }
+
     /// Those of a namespace whose first write has this `schema` and commit `stamp`.
     pub fn created(schema: Arc<Schema>, stamp: i64) -> Self {
         let (created_at, updated_at) = (stamp, stamp);

@@ -60,6 +60,31 @@ pub async fn list(
     find_names(host, bucket, wanted.into(), after, limit, SHORT_PAGE_TIME).await
 }
 
+/// As [`list`], for only some `names`, which are all wanted but may not exist.
+pub async fn list_among(
+    host: &Host,
+    bucket: &Bucket,
+    wanted: Wanted<'_>,
+    names: Vec<Name>,
+    limit: usize,
+) -> Result<NamePage, Error> {
+    let judge = |name: Name| async move {
+        Ok::<_, Error>(is_wanted(host, bucket, wanted, &name).await?.then_some(name))
+    };
+    let (began, mut found, mut unjudged) = (host.now(), Vec::new(), names.len());
+    let mut judged = stream::iter(names).map(judge).buffered(limit.min(CONCURRENT_READS));
+    while found.len() < limit && unjudged > 0 {
+        let deadline = began + if found.is_empty() { MAX_LISTING_TIME } else { SHORT_PAGE_TIME };
+        match host.until(deadline, judged.try_next()).await {
+            Ok(name) => found.extend(name?.flatten()),
+            Err(_) if found.is_empty() => return Err(too_slow()),
+            Err(_) => break,
+        }
+        unjudged -= 1;
+    }
+    Ok(NamePage { names: found, more: unjudged > 0 })
+}
+
 /// How many `wanted` names there are, up to `limit`. It never gives too few.
 pub async fn count(
     host: &Host,
@@ -130,9 +155,9 @@ async fn add_existing(
             (Some(true), Some(true) | None) => true,
             _ if has_live_key && has_live_head(reads, &name).await? => true,
             _ if outlives_its_floor(reads, &name, life).await? => true,
-            (Some(false), _) if wanted.with_deleted && was_deleted(bucket, &name).await? => true,
+            (Some(false), _) if wanted.with_deleted && was_ever_used(bucket, &name).await? => true,
             (Some(false), Some(false)) if Floor::confirms_deletion(bucket, &name).await? => false,
-            _ => may_exist(host, bucket, &name).await?,
+            _ => is_wanted(host, bucket, wanted, &name).await?,
         };
         let is_listed = is_listed && (is_noted || !is_foreign(bucket, &name).await?);
         Ok::<_, Error>(is_listed.then_some(name))
@@ -175,13 +200,24 @@ async fn outlives_its_floor(
     }
 }
 
+/// In this order, since it may be deleted or created between the two, and the second stays true once it is.
+async fn is_wanted(
+    host: &Host,
+    bucket: &Bucket,
+    wanted: Wanted<'_>,
+    name: &Name,
+) -> Result<bool, Error> {
+    Ok(may_exist(host, bucket, name).await?
+        || wanted.with_deleted && was_ever_used(bucket, name).await?)
+}
+
 /// False for a name that has been claimed, but never was a namespace, unless a restore has begun to fill it.
-async fn was_deleted(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
+async fn was_ever_used(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
     match SavedHead::read(&bucket.sparing(), name).await {
         Err(Error::Damaged(_) | Error::Unsupported(_)) => Ok(true),
         saved => Ok(saved?.is_some_and(|SavedHead { head, .. }| {
             // An earlier build's restore has not marked the name.
-            head.is_deleted() || head.has_remains()
+            head.contents.is_some() || head.is_deleted() || head.has_remains()
         })),
     }
 }

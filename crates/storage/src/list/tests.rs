@@ -326,3 +326,26 @@ async fn a_listing_from_a_slot_skips_a_long_log_and_nothing_after_it() {
     assert!(keys(5_001..5_010).all(|key| listed.iter().any(|it| it.key == key)));
     assert!(listed.len() < 3 * PAGE_KEYS);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_is_deleted_during_a_listing_is_among_the_deleted() {
+    let ((store, bucket), name) = (Scripted::new(), Name::new("going").unwrap());
+    let head = Head { generation: crate::head::Generation(2), revision: 3, ..Head::unwritten() };
+    store.plant(&paths::head(&name), head.encode()).await;
+    store.plant(&paths::floor(&name), Floor::of(&head).encode(&name)).await;
+    // The heads were listed before the deletion, and the floors after it.
+    let (head_says, floor_says) = (Some(true), Some(false));
+    for with_deleted in [false, true] {
+        let candidate = Candidate {
+            name: name.clone(),
+            head_says,
+            floor_says,
+            is_noted: true,
+            has_live_key: false,
+            life: None,
+        };
+        let (wanted, mut names) = (Wanted { with_deleted, ..Wanted::from(&[""]) }, Vec::new());
+        add_existing(&store.host, &bucket, wanted, vec![candidate], &mut names, 1).await.unwrap();
+        assert_eq!(names.len(), usize::from(with_deleted));
+    }
+}

@@ -72,9 +72,9 @@ pub struct Entry {
 
 impl Entry {
     fn required_features(&self) -> Vec<Feature> {
-        Vec::from_iter(
-            self.schema.iter().filter(|it| it.needs_format_8()).map(|_| features::FORMAT_8),
-        )
+        let is_new = self.schema.as_ref().is_some_and(|it| it.needs_format_8())
+            || self.changes.upserts.first().is_some_and(|it| it.is_stamped());
+        Vec::from_iter(is_new.then_some(features::FORMAT_8))
     }
 
     /// Fails if one of `claims` began the entry's epoch, and another claim wrote it. An entry from before

@@ -6,6 +6,7 @@ mod epilogue;
 mod followers;
 mod operator;
 mod outage;
+mod polls;
 mod probes;
 mod read_only;
 mod recovery;

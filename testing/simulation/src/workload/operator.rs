@@ -7,23 +7,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_backup::{Archive, Catalog, Options, Restored, Restorer, Transfers};
+use freshet_backup::{Archive, Catalog, Follower, Options, Restored, Restorer, Transfers};
 use freshet_bucket::{Bucket, MemoryStore};
 use freshet_model::{Error, Name};
 use tokio::time::sleep;
 
 use super::Workload;
 use crate::client::{CALM_PATIENCE, RESEND_LIMIT};
-use crate::history::EarlySight;
+use crate::history::{EarlySight, Moment};
 use crate::reference::{Answer, Contents, Operation, Query};
-use crate::world::{Computer, OPERATOR, ms};
+use crate::world::{Computer, OPERATOR, WALL_TIME_AT_START_MS, ms};
 
 const READ: Operation = Operation::Read(Query::All);
 const MAX_FROZEN: usize = 12;
 
 impl Workload {
-    /// Works until `end`, and then finishes what is under way.
-    pub(crate) async fn back_up_and_restore(&self, end: Duration) {
+    /// Works until `end`, and then finishes what is under way. Its backups are of the kind that `follows`, or not.
+    pub(crate) async fn back_up_and_restore(&self, end: Duration, follows: bool) {
         let (client, world) = (&self.client, &self.client.fleet.world);
         let host = Computer::new(world, "operator", Default::default()).host();
         let archive =
@@ -31,9 +31,18 @@ impl Workload {
         let bucket = world.bucket(OPERATOR, &archive.host);
         while world.now() < end && self.frozen.lock().len() < MAX_FROZEN {
             let (source, began) = (self.choose_namespace(), client.moment());
-            let Some(catalog) = self.try_backup(&bucket, &archive).await else { continue };
+            let catalog = match follows {
+                true => Box::pin(self.follow_until_killed(&bucket, &archive)).await,
+                false => self.try_backup(&bucket, &archive).await,
+            };
+            let Some(catalog) = catalog else { continue };
             let ended = client.moment();
             let name = Name::new(&source).expect("it is a name");
+            // It must have all that it says it has.
+            let began = catalog.followed.as_ref().map_or(began, |followed| {
+                let since_start = followed.complete_until(|it| *it == name) - WALL_TIME_AT_START_MS;
+                Moment { time: ms(since_start.max(0) as u64), sequence: 0 }
+            });
             let Some(line) = catalog.namespaces.get(&name) else {
                 client.record(&source, READ, began, Some(Answer::Absent));
                 continue;
@@ -78,13 +87,23 @@ impl Workload {
             assert!(matches!(error, Error::Unavailable(_)), "backing up `{name}`: {error}");
         }
         taken.pruned.expect("the archive's store never fails");
-        for time in archive.times().await.expect("likewise") {
-            let lines = Vec::from_iter(archive.catalog(time).await.expect("likewise").namespaces);
-            for damage in freshet_backup::verify(archive, transfers, &lines).await {
-                assert_eq!(damage, Ok(Vec::new()), "the backup of {time} is not whole");
-            }
-        }
+        check_are_whole(archive, transfers).await;
         taken.failures.is_empty().then_some(taken.catalog)
+    }
+
+    /// The last catalog, if following has saved any.
+    async fn follow_until_killed(&self, source: &Bucket, archive: &Archive) -> Option<Catalog> {
+        let transfers = &Transfers::new(archive.host.clone(), 4 << 20);
+        let keep = self.dice().chance(0.5).then(|| self.dice().span(ms(10_000)));
+        let follower = Follower { source, archive, transfers, keep, rekeys: &[], report: &|_| {} };
+        let time = ms(10_000) + self.dice().span(ms(30_000));
+        if let Ok(Err(error)) = archive.host.timeout(time, follower.run()).await {
+            assert!(matches!(error, Error::Unavailable(_)), "following has ended: {error}");
+        }
+        check_are_whole(archive, transfers).await;
+        let catalog = archive.catalog_at(None).await.ok().filter(|it| it.followed.is_some())?;
+        metrics::counter!("backups that followed").increment(1);
+        Some(catalog)
     }
 
     /// The new `name` may have been used and deleted, and a client may be asking for it meanwhile.
@@ -127,5 +146,15 @@ impl Workload {
 
     fn time_until_killed(&self) -> Duration {
         if self.dice().chance(0.25) { self.dice().span(ms(3_000)) } else { RESEND_LIMIT }
+    }
+}
+
+async fn check_are_whole(archive: &Archive, transfers: &Transfers) {
+    for time in archive.times().await.expect("its store never fails") {
+        let lines =
+            Vec::from_iter(archive.catalog(time).await.expect("its store never fails").namespaces);
+        for damage in freshet_backup::verify(archive, transfers, &lines).await {
+            assert_eq!(damage, Ok(Vec::new()), "the backup of {time} is not whole");
+        }
     }
 }

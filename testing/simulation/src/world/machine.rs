@@ -19,7 +19,8 @@ use super::{World, ms};
 
 /// A process that is polled this often while no time passes is spinning.
 const MAX_POLLS_AT_ONE_INSTANT: u32 = 200_000;
-pub(super) const WALL_TIME_AT_START_MS: i64 = 1_800_000_000_000;
+/// The true time of day when a run begins.
+pub const WALL_TIME_AT_START_MS: i64 = 1_800_000_000_000;
 
 /// How a machine behaves.
 #[derive(Clone, Copy, Debug)]

@@ -32,7 +32,7 @@ pub use disk::CacheDisk;
 pub(crate) use evidence::PresumedDead;
 pub use evidence::default_sponsors;
 pub use log::mirror_of;
-pub use machine::{Computer, Pause, Temper};
+pub use machine::{Computer, Pause, Temper, WALL_TIME_AT_START_MS};
 pub use models::ModelServers;
 pub(crate) use network::Delays;
 pub use network::{Cut, Network, Place};

@@ -68,6 +68,7 @@ mod throttled_store;
 mod traps;
 mod undeletion;
 mod undo;
+mod whats_new;
 
 use std::time::Duration;
 

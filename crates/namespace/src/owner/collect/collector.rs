@@ -404,6 +404,7 @@ impl Collector {
     /// Deletes the marker, once a reminder has taken its place if some work is `due` later.
     async fn remove_marker(&self, marker: ObjectId, due: Option<i64>) -> Result<(), Error> {
         let Tenure { context, name, .. } = &*self.tenure;
+        context.changes.await_stored(name).await;
         if let Some(due) = due {
             // Under the same id, by which this node's sweeps know it for their own.
             put_reminder(&context.bucket, name, marker, due).await?;

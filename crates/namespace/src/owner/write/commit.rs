@@ -48,6 +48,8 @@ pub(super) type Charges = Vec<(Arc<dyn Payer>, u64)>;
 /// Replies, and the entry that they wait for.
 pub(super) struct Commit {
     append: Option<Task<Result<Committed, Error>>>,
+    /// Whether the entry has more than receipts.
+    is_change: bool,
     replies: Replies,
     charges: Charges,
     _unsettled: OwnedRwLockReadGuard<()>,
@@ -63,11 +65,15 @@ impl Commit {
         charges: Charges,
         unsettled: OwnedRwLockReadGuard<()>,
     ) -> Self {
+        let is_change = draft.as_ref().is_some_and(Draft::is_change);
+        if is_change {
+            tenure.context.expect_change();
+        }
         let append = draft.map(|draft| {
             let append = tenure.share().scope(append(tenure.clone(), collector.clone(), draft));
             tenure.context.host.spawn(append)
         });
-        Self { append, replies, charges, _unsettled: unsettled }
+        Self { append, is_change, replies, charges, _unsettled: unsettled }
     }
 
     pub fn has_entry(&self) -> bool {
@@ -89,7 +95,14 @@ pub(super) async fn run(
             continue;
         };
         let append = with_live_keys(tenure, append);
-        let applied = async { Box::pin(apply(tenure, collector, append.await?)).await };
+        let applied = async {
+            let lagging_head = Box::pin(apply(tenure, collector, append.await?)).await?;
+            if commit.is_change {
+                tenure.context.note_change(&tenure.name);
+                tenure.context.await_change_note().await?;
+            }
+            Ok::<_, Error>(lagging_head)
+        };
         let lagging_head = tenure.share().scope(applied).await.inspect_err(|error| {
             // The replica must stop before anyone takes this entry for settled.
             tenure.replica.stop();

@@ -401,6 +401,11 @@ impl GroupCommit {
             }
             Some(resolved) => {
                 verdict.check_applies()?;
+                let mut schema = schema;
+                let has_rows = || resolved.writes.values().any(Option::is_some);
+                if !schema.stamps_rows && tenure.context.tracks_changes() && has_rows() {
+                    Arc::make_mut(&mut schema).stamps_rows = true;
+                }
                 Ok(Prepared::Change(schema, resolved))
             }
         }

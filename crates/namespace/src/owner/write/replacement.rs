@@ -1,7 +1,10 @@
 //! What a deletion, a copy or the undoing of a deletion makes of the head.
 
+use std::future::ready;
+
 use freshet_format::ObjectId;
 use freshet_model::{Error, Properties, WriteOutcome};
+use freshet_search::Purpose;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
 use freshet_storage::head::life::Filling;
@@ -10,8 +13,9 @@ use freshet_storage::retention::copies::FinishedCopy;
 use freshet_storage::retention::loan::Loan;
 
 use crate::owner::collect::Output;
+use crate::owner::tenure::Tenure;
 use crate::receipts::identity::Identity;
-use crate::state::Documents;
+use crate::state::{Documents, Live};
 
 /// What takes the place of a namespace's documents.
 pub(crate) struct Replacement {
@@ -39,6 +43,19 @@ impl Replacement {
     pub fn to_borrow(&self) -> Vec<ObjectId> {
         let borrowed = self.documents.borrowed_segments().into_iter().map(|info| info.object);
         borrowed.filter(|_| self.undoes.is_none()).collect()
+    }
+
+    /// Has a copy's rows count as written at `stamp`, so that whoever polls the destination finds them. Those of an
+    /// undeletion have been there before.
+    pub(super) async fn stamp_rows(&mut self, tenure: &Tenure, stamp: i64) -> Result<(), Error> {
+        let (Documents::Live(live), None) = (&mut self.documents, self.undoes) else {
+            return Ok(());
+        };
+        let (mut contents, hidden) = (live.contents(), ready(live.snapshot.checkpoint()));
+        contents.stamp_rows(stamp);
+        let Tenure { context, name, .. } = tenure;
+        *live = Live::open_from(hidden, context, name, &contents, Purpose::Write).await?;
+        Ok(())
     }
 
     /// Puts it in the place of all that `head` holds, as the change with this commit `stamp`.

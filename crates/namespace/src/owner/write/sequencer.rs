@@ -238,11 +238,19 @@ impl Sequencer {
 }
 
 impl Draft {
+    /// Whether it changes the rows or the schema.
+    pub fn is_change(&self) -> bool {
+        self.schema_changed || !self.writes.is_empty()
+    }
+
     pub fn into_entry(self) -> Entry {
         let Self { position, committed, schema, schema_changed, writes, receipts, .. } = self;
         let mut changes = Changes::default();
         for (id, document) in writes.iter() {
             match document {
+                Some(document) if schema.stamps_rows => {
+                    changes.upserts.push(document.stamped(self.written_at));
+                }
                 Some(document) => changes.upserts.push(document.clone()),
                 None => changes.deletes.push(id.clone()),
             }

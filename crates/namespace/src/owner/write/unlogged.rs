@@ -336,6 +336,9 @@ async fn swap(
             let now = tenure.context.host.wall_time();
             let stamp =
                 head.deleted_at.filter(|_| is_repeat).unwrap_or_else(|| sequencer.stamp(now));
+            if tenure.context.tracks_changes() {
+                Box::pin(replacement.stamp_rows(tenure, stamp)).await?;
+            }
             replacement.install(&mut head, stamp, tenure.context.bucket.time_of_day())?;
             // A purge that is running now covers these rows too, and so must wait for their late PUTs.
             if is_deletion && !is_repeat && head.purging.request.is_some() {

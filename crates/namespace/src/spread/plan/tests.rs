@@ -31,6 +31,7 @@ fn segments(sizes: impl IntoIterator<Item = u64>) -> Vec<Placement> {
         front: Default::default(),
         family: None,
         lender: None,
+        written_at: None,
         unknown: Unknown::NONE,
     };
     sizes.into_iter().zip(0..).map(|it| Placement::new(info(it), true)).collect()

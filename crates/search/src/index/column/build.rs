@@ -29,7 +29,7 @@ impl Builder for ColumnsBuilder<'_> {
         let mut unread: Vec<Cells<'_>> = cells.collect::<Result<_, Damaged>>()?;
         let mut columns = Vec::new();
         for &attribute in populated {
-            let declared = &schema.attributes[usize::from(attribute.0)];
+            let declared = &schema[attribute];
             if !declared.filterable {
                 continue;
             }

@@ -82,7 +82,7 @@ pub fn text_room_bytes(text_bytes: u64) -> u64 {
 
 /// The [`text_bytes`] of the attributes that `schema` makes searchable.
 pub(crate) fn searchable_bytes(schema: &Schema, documents: &[Document]) -> u64 {
-    text_bytes(documents, |id| schema.attributes[usize::from(id.0)].full_text_search.is_some())
+    text_bytes(documents, |id| schema[id].full_text_search.is_some())
 }
 
 /// The text indexes of a segment's attributes, in ascending order of attribute.
@@ -118,7 +118,7 @@ impl Texts {
     pub fn merge_bytes_lacking(&self, schema: &Schema) -> u64 {
         let wanted = schema.attributes.iter().filter(|it| it.full_text_search.is_some()).count();
         let kept = self.indexes.iter().filter(|(id, _)| {
-            schema.attributes.get(usize::from(id.0)).is_some_and(|it| it.full_text_search.is_some())
+            schema.attribute_at(*id).is_some_and(|it| it.full_text_search.is_some())
         });
         ((wanted - kept.count()) * size_of::<u32>()) as u64
     }
@@ -230,7 +230,7 @@ impl Kind for Texts {
 /// The bytes of text that `documents` have in each attribute.
 fn text_sizes(schema: &Schema, documents: &[Document]) -> Vec<usize> {
     let mut sizes = vec![0; schema.attributes.len()];
-    for (attribute, value) in documents.iter().flat_map(|document| &document.attributes) {
+    for (attribute, value) in documents.iter().flat_map(Document::own_attributes) {
         sizes[usize::from(attribute.0)] += value.texts().map(str::len).sum::<usize>();
     }
     sizes

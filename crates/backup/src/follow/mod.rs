@@ -1,0 +1,149 @@
+//! A backup that follows its cluster.
+//!
+//! Every few seconds, a *round* asks the [change notes](freshet_storage::changes) what has changed, visits only those
+//! namespaces, and saves a catalog. Each catalog is a whole backup, which [says](crate::Followed) how far it goes. One
+//! in each hour lasts, and the others are *interim* ones, which are removed after a few minutes.
+//!
+//! It keeps the archive's lock, and so can keep in memory what an ordinary backup reads afresh. If a change to the
+//! archive may have failed, it takes the lock anew, which settles that as it would for another command.
+//!
+//! A slow or failing namespace holds up no other. All are also visited once a day, in case a note was lost.
+
+mod round;
+mod visits;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_bucket::Bucket;
+use freshet_model::{Error, Name, refuse};
+use freshet_storage::changes::CLOCK_MARGIN_MS;
+use freshet_storage::features::FORMAT_8;
+
+use self::round::Rounds;
+use self::visits::Visitor;
+use crate::archive::Archive;
+use crate::catalog::Followed;
+use crate::inventory;
+use crate::lock::{Lock, locked};
+use crate::prune::take_over;
+use crate::rekeying::{Rekey, TriedKeys};
+use crate::succession::{check_is_marked, is_original};
+use crate::take::{Options, Taken, read_known_roster, take};
+use crate::transfer::Transfers;
+
+/// After the archive has failed.
+const RESTART_PAUSE: Duration = Duration::from_secs(2);
+/// A store that refuses deletions must not make it begin again and again.
+const PRUNING_PAUSE: Duration = Duration::from_secs(600);
+
+/// What a [`Follower`] tells as it goes.
+#[derive(Debug)]
+pub enum Event<'a> {
+    /// It had to begin with an ordinary backup.
+    Began(&'a Taken),
+    /// It goes on from an earlier command's catalog.
+    Resumed {
+        /// That has every write that was acknowledged before this.
+        complete_until: i64,
+    },
+    /// A catalog has been saved.
+    Saved {
+        /// Its time.
+        time: i64,
+        /// It has every write that was acknowledged before this.
+        complete_until: i64,
+        /// How many namespaces it holds.
+        namespaces: usize,
+        /// How many of those are not as in the backup before.
+        changed: usize,
+        /// How many could not be backed up when they were last tried.
+        failing: usize,
+    },
+    /// A namespace could not be backed up, twice in a row. It will be tried again.
+    Failed(&'a Name, &'a Error),
+    /// Something else has failed, and will be tried again.
+    Trouble(&'a Error),
+}
+
+/// Keeps an archive up to date with the cluster in `source`.
+pub struct Follower<'a> {
+    /// The cluster's bucket.
+    pub source: &'a Bucket,
+    /// Where the backups go.
+    pub archive: &'a Archive,
+    /// What moves the objects.
+    pub transfers: &'a Transfers,
+    /// See [`Options::keep`].
+    pub keep: Option<Duration>,
+    /// See [`Options::rekeys`].
+    pub rekeys: &'a [Rekey],
+    /// Hears of each event.
+    pub report: &'a (dyn Fn(Event<'_>) + Sync),
+}
+
+impl Follower<'_> {
+    /// Ends only if it cannot begin, or another command has taken the archive.
+    pub async fn run(&self) -> Result<Infallible, Error> {
+        let (host, start) = (&self.archive.host, self.begin().await?);
+        let mut prunes_from = host.now();
+        loop {
+            let work = |lock| self.follow(lock, &start, prunes_from);
+            match locked(self.archive, self.transfers.uploads.clone(), work).await {
+                Ok(pruning_error) => {
+                    (self.report)(Event::Trouble(&pruning_error));
+                    prunes_from = host.now() + PRUNING_PAUSE;
+                }
+                Err(error @ Error::Unavailable(_)) => (self.report)(Event::Trouble(&error)),
+                Err(error) => return Err(error),
+            }
+            host.sleep(RESTART_PAUSE).await;
+        }
+    }
+
+    /// Takes an ordinary backup, unless the latest was of following this cluster. Says how far the archive then goes.
+    async fn begin(&self) -> Result<Followed, Error> {
+        let Self { source, archive, transfers, keep, rekeys, report } = *self;
+        if !read_known_roster(source).await?.is_on(FORMAT_8) {
+            refuse!("following needs `freshet features --enable {}`", FORMAT_8.name);
+        }
+        let latest = archive.catalog_at(None).await.ok();
+        if let Some(followed) =
+            latest.filter(|it| it.source == source.location()).and_then(|it| it.followed)
+        {
+            report(Event::Resumed { complete_until: followed.complete_until(|_| true) });
+            return Ok(followed);
+        }
+        let options = Options { keep, rekeys: rekeys.to_vec(), ..Options::default() };
+        let taken = take(source, archive, transfers, &options).await?;
+        report(Event::Began(&taken));
+        taken.rekeyed?;
+        let behind = taken.failures.iter().map(|(name, _)| (name.clone(), Followed::UNKNOWN));
+        let until = taken.catalog.began - CLOCK_MARGIN_MS;
+        Ok(Followed { until, behind: BTreeMap::from_iter(behind), is_interim: false })
+    }
+
+    /// Goes on for as long as it can count on what it knows of the archive. It gives the error if pruning ends that.
+    async fn follow(
+        &self,
+        lock: Arc<Lock>,
+        start: &Followed,
+        prunes_from: freshet_host::Instant,
+    ) -> Result<Error, Error> {
+        let (inherited, history) = take_over(&lock).await?;
+        let latest = &history.latest;
+        check_is_marked(latest)?;
+        let is_original = latest.namespaces.values().any(|it| it.origin().is_none()) && {
+            let names = latest.namespaces.keys();
+            let inventory = inventory::list(&self.archive.bucket, names, &BTreeSet::new()).await?;
+            is_original(self.source, self.archive, latest, &inventory).await
+        };
+        let is_ours = latest.source == self.source.location();
+        let start = latest.followed.as_ref().filter(|_| is_ours).unwrap_or(start).clone();
+        let visitor =
+            Visitor { follower: self, lock, inherited, is_original, keys: TriedKeys::default() };
+        Rounds::new(&visitor, history, start, prunes_from).run().await
+    }
+}

@@ -1,0 +1,131 @@
+//! `freshet backup --follow`: what it prints, and its metrics.
+
+use std::io::{Write, stderr, stdout};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use freshet_backup::{Event, Follower};
+use freshet_server::EarlierPrefixes;
+use futures::{StreamExt, stream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::{explain, time_text};
+use crate::process;
+
+const CONCURRENT_SCRAPES: usize = 16;
+const SCRAPE_LIMIT: Duration = Duration::from_secs(5);
+const MAX_REQUEST_BYTES: usize = 8 << 10;
+/// The notes of customers' earlier prefixes change only by a restore.
+const PREFIX_INTERVAL: Duration = Duration::from_secs(600);
+
+/// What the last catalog said.
+struct Standing {
+    /// Until there is a catalog, the start of the process.
+    complete_until: AtomicI64,
+    failing: AtomicUsize,
+}
+
+/// Runs until a signal stops it.
+pub(super) async fn run(follower: Follower<'_>, metrics_listen: Option<SocketAddr>) -> Result<()> {
+    let (source, archive, stop) = (follower.source, follower.archive, process::termination());
+    let standing = &Standing { complete_until: source.time_of_day().into(), failing: 0.into() };
+    let listener = match metrics_listen {
+        Some(address) => Some(TcpListener::bind(address).await.context("--metrics-listen")?),
+        None => None,
+    };
+    if let Some(listener) = &listener {
+        println!("The lag is at http://{}/metrics", listener.local_addr()?);
+    }
+    let has_begun = &tokio::sync::Notify::new();
+    let report = &|event: Event<'_>| {
+        if let Event::Resumed { complete_until } = event {
+            standing.complete_until.store(complete_until, Relaxed);
+        }
+        if let Event::Saved { complete_until, failing, .. } = event {
+            standing.complete_until.store(complete_until, Relaxed);
+            standing.failing.store(failing, Relaxed);
+            has_begun.notify_one();
+        }
+        // A closed pipe must not end the backups.
+        let _ = print(event, source.time_of_day());
+    };
+    let copy_prefixes = async {
+        loop {
+            has_begun.notified().await;
+            match EarlierPrefixes::copy(source, &archive.bucket).await {
+                Ok(_) => tokio::time::sleep(PREFIX_INTERVAL).await,
+                Err(error) => report(Event::Trouble(&error)),
+            }
+        }
+    };
+    let render = || {
+        let lag_ms = source.time_of_day() - standing.complete_until.load(Relaxed);
+        render_metrics(lag_ms, standing.failing.load(Relaxed))
+    };
+    let follower = Follower { report, ..follower };
+    tokio::select! {
+        ended = follower.run() => match ended? {},
+        () = stop => Ok(()),
+        () = serve(listener, &render) => Ok(()),
+        never = copy_prefixes => never,
+    }
+}
+
+fn print(event: Event<'_>, now: i64) -> std::io::Result<()> {
+    match event {
+        Event::Began(taken) => {
+            let (time, count) = (time_text(taken.catalog.time), taken.catalog.namespaces.len());
+            writeln!(stdout(), "Backup {time} holds {count} namespaces. Following from there.")
+        }
+        Event::Resumed { complete_until } => {
+            writeln!(stdout(), "Going on from {}.", time_text(complete_until))
+        }
+        Event::Saved { time, complete_until, namespaces, changed, failing } => writeln!(
+            stdout(),
+            "Backup {} holds {namespaces} namespaces, of which {changed} changed{}. Lag {:.1} s.",
+            time_text(time),
+            if failing > 0 { format!(", and {failing} FAILED") } else { String::new() },
+            (now - complete_until) as f64 / 1000.0
+        ),
+        Event::Failed(name, error) => {
+            writeln!(stdout(), "{name}: NOT BACKED UP: {}", explain(error))
+        }
+        Event::Trouble(error) => writeln!(stderr(), "warning: {error}. Trying again"),
+    }
+}
+
+fn render_metrics(lag_ms: i64, failing: usize) -> String {
+    let gauge = |name: &str, help: &str, value: f64| {
+        format!("# HELP {name} {help}\n# TYPE {name} gauge\n{name} {value}\n")
+    };
+    let lag = "Every write that was acknowledged longer ago than this is in the backups.";
+    let failures = "Namespaces that keep failing to be backed up.";
+    gauge("freshet_backup_lag_seconds", lag, lag_ms as f64 / 1000.0)
+        + &gauge("freshet_backup_failing_namespaces", failures, failing as f64)
+}
+
+/// Gives every request the metrics, for ever.
+async fn serve(listener: Option<TcpListener>, render: &impl Fn() -> String) {
+    let Some(listener) = &listener else { return std::future::pending().await };
+    let scrape = async |()| match listener.accept().await {
+        Ok((socket, _)) => drop(tokio::time::timeout(SCRAPE_LIMIT, answer(socket, render)).await),
+        Err(_) => tokio::time::sleep(SCRAPE_LIMIT).await,
+    };
+    stream::repeat(()).for_each_concurrent(CONCURRENT_SCRAPES, scrape).await;
+}
+
+async fn answer(mut socket: TcpStream, render: &impl Fn() -> String) -> std::io::Result<()> {
+    let mut request = Vec::with_capacity(MAX_REQUEST_BYTES);
+    while !request.ends_with(b"\r\n\r\n") {
+        if request.len() >= MAX_REQUEST_BYTES || socket.read_buf(&mut request).await? == 0 {
+            return Ok(());
+        }
+    }
+    let body = render();
+    let head = "HTTP/1.1 200 OK\r\ncontent-type: text/plain; version=0.0.4\r\nconnection: close";
+    let reply = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    socket.write_all(reply.as_bytes()).await
+}

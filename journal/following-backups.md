@@ -1,0 +1,34 @@
+# A backup that follows
+
+## The problem
+
+Losing a region lost every write since the last [backup](backups.md), and one of 60,000 unchanged namespaces took 76 s. Nothing showed a backup's age. The aim was to lose under a minute.
+
+## Options
+
+These were weighed by arithmetic. Only the last of each group was built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What is a round? | An ordinary backup of the [changed names](whats-new.md) | It reads every catalog and lists the whole archive each time, and one large merge delays all others |
+| | Nodes send their entries to the archive | They would need its credentials, and a write would depend on a second region |
+| | **One process keeps the lock, and its picture of the archive** | Visits run on across rounds. A catalog names those that are `behind`, which is also all that a restart needs |
+| What is saved? | The difference from the last catalog | Every reader of catalogs would gain a case, and one lost object would break the chain |
+| | **A whole catalog** | About 4 MB for 60,000 namespaces. Restoring, verifying and erasing are unchanged |
+| What is kept? | Every catalog | 500,000 in 30 days |
+| | **One an hour, and the last ten minutes** | Pruning takes 128 folders at a time, beside the visits, and holds back only those names |
+| Lost notes? | A whole backup each night | The lag would pass a minute every night |
+| | **A few names each minute** | All are visited in a day |
+
+If a catalog or a removal may have failed, the process gives up the lock and takes it again. That reuses the rules by which a successor stops late requests, where going on would have needed new ones.
+
+The roofline of the lag is the nodes' five seconds between notes, one poll, one visit and one catalog, and then the wait for the next catalog. With listings of 1-2 s that is about 25 s. The stated lag has eight more, for clocks.
+
+MEASURED
+
+## What is left
+
+- A visit lists three times, so on a store with slow listings it manages about 60 namespaces a second.
+- Every log entry is copied by itself, with two PUTs. At thousands of entries a second, that costs as much as the cluster's own writes.
+- It holds the lock, so erasing means stopping it.
+- The chart's pod has not run on Kubernetes.

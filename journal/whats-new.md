@@ -1,0 +1,54 @@
+# What is new: stamps on rows, and notes of changed names
+
+## The problem
+
+A legal search application needed alerts. Polling by its own timestamps missed 1 of 200 rows, since a write can be stamped before a poll and committed after it. To find the matters that had changed took a GET for each.
+A backup had the same trouble: with nothing changed, 60,000 namespaces took 76 s.
+
+The roofline is that a write learns nothing new. Its entry has a commit stamp already, and its owner knows its name. So neither should need a request, and a poll should read only what has changed.
+
+The options below were weighed by reading the code, and only the chosen ones were built.
+
+## `$written_at`
+
+| Question | Option | Verdict |
+|---|---|---|
+| Where is it? | A hidden attribute in each schema | Every size and bill would need the schema to leave it out, its number would differ between namespaces, and an older namespace would lack it |
+| | **Attribute 65,535, under every schema** | Columns, ordering, aggregates and queries across namespaces work unchanged. About 15 places that indexed the schema's list now ask the schema |
+| When is it given? | As the log is read, from the entry's stamp | It saves 11 bytes a row. But before `format-8` the tail would have stamps that a fold must drop, and four readers would each need the rule |
+| | **As the entry is made** | One line, off the async threads. Batches that are not yet in an entry have none, so a write may not filter by it: null is below every time, and `delete_by_filter` by age would take the newest rows |
+| A copy's rows? | Keep their stamps | Whoever polls a name that is deleted and filled again, which is how undoing works, misses every row |
+| | A least stamp for the namespace | It cannot serve a load that adds segments to existing ones |
+| | **A stamp for each segment, in the head** | A filter on it is a constant, and the next merge writes it into the rows, as for [a derived attribute](ordinary-metadata.md). The stamp is known only at the swap, so the copy's segments are opened again there, from the cache |
+| Older rows? | **Null** | They are older than any poll. Without `format-8` a query that names it is refused, since it would silently find nothing |
+
+After a restore, every row is new to an alert. That is noisy, but a restore can bring back older versions, which a mirror must see.
+
+## `changed_since`
+
+| Option | Why it lost |
+|---|---|
+| The heads' times in a listing | A write does not touch the head, and the listing follows the namespaces |
+| A key for each name and minute, stored before the write | One more PUT for every write to a quiet namespace, which most are |
+| Batches of names, stored before the write | Up to 40 objects a second from each node, all of which a poll must read |
+| The markers alone | They go when the work is done, and reminders stay for days |
+| Names stored afterwards, and everything after a crash | Simple and safe, but each lost node would cost a whole backup |
+| **Names stored afterwards, with the markers standing in for a silent node** | Chosen |
+
+A marker is stored before any change is acknowledged, so it is a write-ahead record that is paid for already. Two rules make use of it.
+A marker stays until its name is in a note, and a sweep notes the names of those that it finds. And a node acknowledges nothing more than 30 s after its last *open* note, so a reader can tell from the bucket alone whom to distrust, and for which times.
+No rule of ownership changes, and nothing asks whether a node is dead.
+
+A first plan had a flag for each node, and a janitor to remove those of dead ones. With the limit of 30 s, a stale note simply stops mattering. A second had idle nodes write every five seconds, so that a backup could say how far it goes. Closing the note does that for nothing.
+
+The time is the bucket's, to within about three seconds. So `next_changed_since` lies eight seconds back, and a name is often listed twice. A cursor with a place for each node would be exact, but a client could not make the first one from its own clock.
+
+MEASURED
+
+## What is left
+
+- A poll reads the notes of every tenant, and each page reads them again.
+- A note that the bucket loses is not noticed. A following backup's daily visit bounds the harm there.
+- On a folder there is no second clock. If the machine's goes back by more than eight seconds, and is forward again by the next poll, that can miss a change.
+- A restore that is killed between its swap and its note is listed only once it is run again.
+- Ordering by `$written_at` reads the matching rows of a copied segment until that is merged.

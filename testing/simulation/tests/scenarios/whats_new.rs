@@ -1,0 +1,305 @@
+//! `$written_at`, `changed_since`, and the backup that follows.
+
+use std::sync::Arc;
+
+use freshet_backup::{Archive, Event, Follower, Transfers};
+use freshet_bucket::{Bucket, MemoryStore};
+use freshet_model::Name;
+use freshet_model::request::format_datetime;
+use freshet_storage::list::list_all;
+use serde_json::{Value, json};
+
+use super::*;
+
+/// The ids of the rows of `name` that were written after `cursor`, and the next cursor.
+async fn new_rows(client: &Client, name: &str, cursor: &Value) -> (Vec<u64>, Value) {
+    let mut query = json!({"rank_by": ["$written_at", "asc"], "top_k": 100});
+    if !cursor.is_null() {
+        query["filters"] = json!(["$written_at", "Gt", cursor]);
+    }
+    let reply = client.manage("POST", format!("/v2/namespaces/{name}/query"), query).await;
+    let ids = reply["rows"].as_array().unwrap().iter().map(|it| it["id"].as_u64().unwrap());
+    (ids.collect(), reply["performance"]["last_included_write_at"].clone())
+}
+
+async fn changed(client: &Client, since: &str, more: &str) -> (Vec<String>, Value) {
+    let path = format!("/v1/namespaces?changed_since={since}{more}");
+    let reply = client.manage("GET", path, Value::Null).await;
+    let names = reply["namespaces"].as_array().unwrap().iter();
+    (names.map(|it| it["id"].as_str().unwrap().into()).collect(), reply.clone())
+}
+
+fn now(client: &Client) -> String {
+    format_datetime(world::WALL_TIME_AT_START_MS + client.fleet.world.now().as_millis() as i64)
+        .to_string()
+}
+
+async fn create_many(client: &Client, count: usize) {
+    let names = Vec::from_iter((0..count).map(|it| format!("n{it:02}")));
+    join_all(names.iter().map(|name| client.perform(name, upsert(client, 0..2, 0)))).await;
+}
+
+#[test]
+fn a_poll_finds_each_write_once_across_folds_takeovers_and_a_clock_that_goes_back() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, (owner, _)) = (&client.fleet, create(client).await);
+            let (ids, cursor) = new_rows(client, NAME, &Value::Null).await;
+            assert_eq!(ids.len(), 20);
+            client.perform(NAME, upsert(client, [7], 1)).await;
+            client.await_index(NAME).await;
+            (0..3).for_each(|node| fleet.computer(node).unwrap().set_wall_error(-3_600_000));
+            fleet.kill(owner);
+            let patch = Batch { stamp: client.unique(), patches: vec![3], ..Batch::default() };
+            client.perform(NAME, Operation::Write(patch)).await;
+            fleet.start(owner);
+            fleet.settle().await;
+            for _ in 0..2 {
+                let (ids, next) = new_rows(client, NAME, &cursor).await;
+                assert_eq!(ids, [7, 3]);
+                assert_eq!(new_rows(client, NAME, &next).await, (vec![], next.clone()));
+                client.await_index(NAME).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn the_rows_of_a_copy_or_a_restore_are_new_to_whoever_polled_that_name_even_after_a_merge() {
+    for is_restore in [false, true] {
+        tell(
+            |_| {},
+            async |client| {
+                let (_, other) = create(client).await;
+                client.await_index(NAME).await;
+                let path = || "/v2/namespaces/restored".to_owned();
+                client.manage("POST", path(), json!({"upsert_rows": [{"id": 99}]})).await;
+                let (_, cursor) = new_rows(client, "restored", &Value::Null).await;
+                client.manage("DELETE", path(), Value::Null).await;
+                if is_restore {
+                    backups::back_up_and_restore(client, other).await;
+                } else {
+                    client.manage("POST", path(), json!({"copy_from_namespace": NAME})).await;
+                }
+                let (ids, next) = new_rows(client, "restored", &cursor).await;
+                assert_eq!(ids, Vec::from_iter(0..20));
+
+                // A purge rewrites the segment.
+                let segments = || client.fleet.world.storage.named_segments("restored");
+                let before = segments();
+                client.manage("POST", path(), json!({"deletes": [0]})).await;
+                client.manage("POST", "/v1/namespaces/restored/purge".into(), Value::Null).await;
+                let is_merged = || segments().iter().all(|it| !before.contains(it));
+                client.fleet.world.wait_for(ms(60_000), is_merged).await.unwrap();
+                assert_eq!(new_rows(client, "restored", &cursor).await.0, Vec::from_iter(1..20));
+                assert_eq!(new_rows(client, "restored", &next).await.0, [0; 0]);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_stamp_is_returned_only_on_request_and_no_write_may_name_it() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let query = async |body| {
+                client.manage("POST", format!("/v2/namespaces/{NAME}/query"), body).await
+            };
+            let all = query(json!({"top_k": 1, "include_attributes": true})).await;
+            assert!(!all["rows"].to_string().contains("written_at"));
+            let asked = query(json!({"top_k": 1, "include_attributes": ["$written_at"]})).await;
+            let stamp = &asked["performance"]["last_included_write_at"];
+            assert_eq!(&asked["rows"][0]["$written_at"], stamp);
+            let latest = query(json!({"aggregate_by": {"at": ["Max", "$written_at"]}})).await;
+            assert_eq!(&latest["aggregations"]["at"], stamp);
+            let across = json!({"namespaces": [NAME], "top_k": 1, "include_attributes": ["$written_at"],
+            "filters": ["$written_at", "Eq", stamp]});
+            let across = client.manage("POST", "/v2/query".into(), across).await;
+            assert_eq!(&across["rows"][0]["$written_at"], stamp);
+
+            let old = json!(["$written_at", "Lt", stamp]);
+            for write in [
+                json!({"delete_by_filter": old}),
+                json!({"delete_by_filter": ["id", "In", {"$select": "id", "filters": old}]}),
+                json!({"deletes": [1], "delete_condition": old}),
+                json!({"patch_rows": [{"id": 1, "$written_at": stamp}]}),
+                json!({"schema": {"$written_at": {"filterable": false}}}),
+                json!({"schema": {"$written_at": {"drop": true}}}),
+            ] {
+                let status =
+                    client.status_of(0, "POST", format!("/v2/namespaces/{NAME}"), write.clone());
+                assert_eq!(status.await, 400, "{write}");
+            }
+        },
+    );
+}
+
+#[test]
+fn a_list_of_changes_has_just_those_and_reads_no_other_head() {
+    tell(
+        |_| {},
+        async |client| {
+            create_many(client, 30).await;
+            sleep(ms(20_000)).await;
+            let since = &now(client);
+            client.perform("n03", remove(1)).await;
+            client.perform("n05", Operation::Delete).await;
+            client.perform("n06", READ).await;
+            client
+                .manage("PATCH", "/v1/namespaces/n07/metadata".into(), json!({"read_only": true}))
+                .await;
+            create(client).await;
+            client.fleet.world.storage.take_requests();
+            assert_eq!(changed(client, since, "").await.0, ["n03", "n07", NAME]);
+            let requests = client.fleet.world.storage.take_requests();
+            assert!(
+                requests.iter().all(|it| it.key != "heads/" && !it.key.starts_with("heads/n2"))
+            );
+
+            let (names, first) =
+                changed(client, since, "&include=deleted&prefix=n&page_size=2").await;
+            assert_eq!(
+                (names, &first["namespaces"][1]["deleted"]),
+                (vec!["n03".into(), "n05".into()], &json!(true))
+            );
+            let (names, last) = changed(client, since, "&prefix=n&cursor=n05").await;
+            assert_eq!((names, last.get("next_changed_since")), (vec!["n07".into()], None));
+
+            sleep(ms(20_000)).await;
+            let (_, reply) =
+                changed(client, first["next_changed_since"].as_str().unwrap(), "").await;
+            assert_eq!(
+                changed(client, reply["next_changed_since"].as_str().unwrap(), "").await.0,
+                [""; 0]
+            );
+            assert_eq!(changed(client, "2001-01-01T00:00:00Z", "").await.0.len(), 30);
+        },
+    );
+}
+
+#[test]
+fn a_change_is_listed_before_and_after_a_sweep_though_its_owner_died_with_the_name_unstored() {
+    let sweeps_soon = |plan: &mut Plan| {
+        (plan.settings.purge_within, plan.settings.grace) = (ms(40_000), ms(20_000))
+    };
+    tell(sweeps_soon, async |client| {
+        let (fleet, (owner, _)) = (&client.fleet, create(client).await);
+        sleep(ms(20_000)).await;
+        let since = &now(client);
+        // This opens the owner's note, which is next stored five seconds later.
+        let neighbours = Vec::from_iter((0..12).map(|it| format!("n{it:02}")));
+        join_all(neighbours.iter().map(|name| client.perform(name, upsert(client, [0], 0)))).await;
+        (0..3).for_each(|node| fleet.computer(node).unwrap().set_wall_error(-3_600_000));
+        client.perform(NAME, remove(1)).await;
+        fleet.kill(owner);
+        fleet.start(owner);
+        fleet.settle().await;
+        for _ in 0..2 {
+            assert_eq!(changed(client, since, &format!("&prefix={NAME}")).await.0, [NAME]);
+            sleep(ms(120_000)).await;
+        }
+    });
+}
+
+fn archive_on(client: &Client, node: usize) -> (Archive, Bucket, Transfers) {
+    let host = client.fleet.computer(node).unwrap().host();
+    let (source, transfers) =
+        (client.fleet.world.bucket(node, &host), Transfers::new(host.clone(), 4 << 20));
+    (
+        Archive { bucket: Bucket::new(host.clone(), Arc::new(MemoryStore::new())), host },
+        source,
+        transfers,
+    )
+}
+
+/// Runs `story` while a backup follows.
+async fn while_following<T>(
+    (archive, source, transfers): &(Archive, Bucket, Transfers),
+    keep: Option<Duration>,
+    story: impl Future<Output = T>,
+) -> T {
+    let report = &|event: Event<'_>| {
+        assert!(!matches!(event, Event::Failed(..) | Event::Trouble(_)), "{event:?}")
+    };
+    let follower = Follower { source, archive, transfers, keep, rekeys: &[], report };
+    tokio::select! {
+        biased;
+        ended = Box::pin(follower.run()) => panic!("{ended:?}"),
+        result = Box::pin(story) => result,
+    }
+}
+
+#[test]
+fn a_following_backup_visits_only_what_changed_and_goes_on_after_it_was_killed() {
+    tell(
+        |_| {},
+        async |client| {
+            let (world, (_, other)) = (&client.fleet.world, create(client).await);
+            create_many(client, 30).await;
+            sleep(ms(15_000)).await;
+            let site = archive_on(client, other);
+            while_following(&site, None, sleep(ms(40_000))).await;
+            client.perform("n05", Operation::Delete).await;
+            world.storage.take_requests();
+            while_following(&site, None, async {
+                sleep(ms(15_000)).await;
+                client.perform(NAME, remove(1)).await;
+                sleep(ms(30_000)).await;
+            })
+            .await;
+            let requests = world.storage.take_requests();
+            assert!(
+                requests.iter().all(|it| it.key != "namespaces/n20/"),
+                "it has looked at an idle one"
+            );
+
+            let mut catalog = site.0.catalog_at(None).await.unwrap();
+            assert_eq!(catalog.namespaces.len(), 30, "the deleted one has gone");
+            let lag = site.1.time_of_day() - catalog.followed.unwrap().complete_until(|_| true);
+            assert!(lag < 45_000, "{lag}");
+            let line = catalog.namespaces.remove_entry(&Name::new(NAME).unwrap()).unwrap();
+            backups::restore(client, other, (site.0, vec![line])).await;
+            assert_eq!(
+                client.insist(0, "restored", &READ).await.0,
+                client.perform(NAME, READ).await
+            );
+        },
+    );
+}
+
+#[test]
+fn a_following_backup_thins_its_catalogs_and_frees_what_only_those_had() {
+    for keep in [None, Some(ms(120_000))] {
+        let told = world::run(0, async |world| {
+            let client = &Client::new(Fleet::launch(&world, Plan::default()));
+            let (_, other) = create(client).await;
+            let site @ (archive, _, transfers) = &archive_on(client, other);
+            let count = async |prefix| list_all(&archive.bucket, prefix).await.unwrap().len();
+            let images = while_following(site, keep, async {
+                for score in 0..40 {
+                    client.perform(NAME, upsert(client, [score % 20], score)).await;
+                    sleep(ms(7_000)).await;
+                }
+                let images = count("data/tenant/image").await;
+                sleep(ms(800_000)).await;
+                images
+            })
+            .await;
+            assert!(images > 10);
+            // The first backup lasts, unless it has expired.
+            assert_eq!(count("data/tenant/image").await, if keep.is_some() { 1 } else { 2 });
+            assert!(count("catalogs/").await < 40);
+            for time in archive.times().await.unwrap() {
+                let lines = Vec::from_iter(archive.catalog(time).await.unwrap().namespaces);
+                assert_eq!(
+                    freshet_backup::verify(archive, transfers, &lines).await,
+                    [Ok(Vec::new())]
+                );
+            }
+        });
+        told.unwrap();
+    }
+}
