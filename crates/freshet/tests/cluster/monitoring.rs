@@ -37,7 +37,9 @@ struct Unseen(BTreeSet<Series>);
 impl Unseen {
     fn all() -> Self {
         let text = [ALERTS, &DASHBOARD.replace("\\\"", "\"")].concat();
-        Self(text.match_indices("freshet_").map(|(at, _)| Series::parse(&text[at..])).collect())
+        let named = text.match_indices("freshet_").map(|(at, _)| Series::parse(&text[at..]));
+        // No member exports those of a following backup, which `backup_following` holds to the alerts.
+        Self(named.filter(|it| !it.name.starts_with("freshet_backup_")).collect())
     }
 
     async fn scrape(&mut self, cluster: &Cluster) {
