@@ -152,12 +152,14 @@ impl Restorer<'_> {
     ) -> Result<Restored, Error> {
         let (Self { archive, bucket, transfers, .. }, name) = (self, &name);
         let host = &archive.host;
-        let tracks_changes = match self.check_features(&[FORMAT_8]).await {
+        // Read first, so that an image which cannot be restored leaves no trace.
+        let (folder, has_format_8) =
+            futures::join!(Folder::list(&archive.bucket, from), self.check_features(&[FORMAT_8]));
+        let tracks_changes = match has_format_8 {
             Err(Error::Invalid(_)) if name.tenant().is_none() => false,
             checked => checked.map(|()| true)?,
         };
-        // Read first, so that an image which cannot be restored leaves no trace.
-        let folder = &Folder::list(&archive.bucket, from).await?;
+        let folder = &folder?;
         let mut image = archive.image(from, folder, id).await?;
         let schema = Arc::make_mut(&mut image.contents.schema);
         schema.encryption = rekey(self.rekeys, &schema.encryption);
@@ -191,7 +193,7 @@ impl Restorer<'_> {
             };
             let restored = upload.run(image.clone()).await?;
             // Only now is the last schema known, since it may be in the log.
-            if restored.contents.schema.needs_format_8() {
+            if !tracks_changes && restored.contents.schema.needs_format_8() {
                 self.check_features(&[FORMAT_8]).await?;
             }
             // A PUT of this run, or of the one that it resumes, may yet land. A purge must wait for that.

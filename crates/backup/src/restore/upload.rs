@@ -178,7 +178,8 @@ pub(super) fn may_have_leftovers(head: &Head, epoch: Epoch, uploaded: &Contents)
     let Some(contents) = &head.contents else { return false };
     // Each run that shares a reservation adds an epoch.
     let was_alone = head.epoch == epoch.next();
-    let has_won = contents.segments == uploaded.segments;
+    let objects = |it: &Contents| Vec::from_iter(it.segments.iter().map(|info| info.object));
+    let has_won = objects(contents) == objects(uploaded);
     // Under the winner's key, a loser's segments are the winner's too, and a query may still be reading them.
     has_won && !was_alone || contents.schema.encryption != uploaded.schema.encryption
 }
