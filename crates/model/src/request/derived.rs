@@ -63,7 +63,11 @@ impl Schema {
 
     /// Whether a build from before `format-8` would refuse it, or misread rows under it.
     pub fn needs_format_8(&self) -> bool {
-        self.stamps_rows || self.has_newer_types()
+        self.stamps_rows || self.has_newer_types() || self.has_newer_tokenizer()
+    }
+
+    pub(super) fn has_newer_tokenizer(&self) -> bool {
+        self.attributes.iter().filter_map(Attribute::text_options).any(|it| it.is_east_asian())
     }
 
     pub(super) fn has_newer_types(&self) -> bool {

@@ -106,6 +106,8 @@ impl WriteRequest {
             Some("a `write_condition`".into())
         } else if self.ids().any(is_long) {
             Some(format!("an id of more than {MAX_SHORT_ID_BYTES} bytes"))
+        } else if schema.has_newer_tokenizer() {
+            Some("the tokenizer `kuromoji`, `smartcn` or `nori`".into())
         } else {
             schema
                 .has_newer_types()

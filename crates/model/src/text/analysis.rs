@@ -15,6 +15,12 @@ pub enum Tokenizer {
     WordV4,
     /// As [`Self::WordV4`], with one spelling for each character, and every reading of a citation.
     Legal,
+    /// As [`Self::WordV4`], but into the words of Chinese, Japanese and Korean. It needs `format-8`.
+    Kuromoji,
+    /// Another name for [`Self::Kuromoji`].
+    Smartcn,
+    /// And another.
+    Nori,
     /// At white space, which keeps punctuation.
     Whitespace,
     /// Not at all: each element of an array is one token.

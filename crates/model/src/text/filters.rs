@@ -109,7 +109,8 @@ fn run_library(analysis: &Analysis, word: &str, token: &mut String) {
     let stop_words = analysis.stop_words.and_then(|language| language.in_alyze().1);
     let analyzer = Analyzer::new(AnalysisOptions {
         tokenizer: match analysis.tokenizer {
-            Tokenizer::Whitespace => TokenizerOptions::Whitespace,
+            // The word has been found already, and must not be split again.
+            Tokenizer::Whitespace | Tokenizer::Kuromoji => TokenizerOptions::Whitespace,
             _ => TokenizerOptions::UAX29Word(Default::default()),
         },
         maximum_token_length: analysis.max_token_length.map(usize::from),

@@ -8,6 +8,7 @@ mod automaton;
 mod compiling;
 mod counting;
 mod earlier;
+mod east_asian;
 mod filters;
 mod fragments;
 mod initials;

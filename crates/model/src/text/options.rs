@@ -12,8 +12,7 @@ const DEFAULT_MAX_TOKEN_LENGTH: u8 = 39;
 const MAX_TOKEN_LENGTH: u8 = 254;
 /// Far beyond any useful `k1` or `k3`, and small enough that no score can overflow.
 const MAX_SATURATION: f64 = 1e9;
-const LATER_TOKENIZERS: [&str; 6] =
-    ["word_v0", "word_v1", "word_v2", "smartcn", "kuromoji", "nori"];
+const LATER_TOKENIZERS: [&str; 3] = ["word_v0", "word_v1", "word_v2"];
 
 /// The options as a client gives them.
 #[derive(Default, Deserialize)]
@@ -120,6 +119,9 @@ impl TextOptions {
             Tokenizer::Whitespace if needs_words => {
                 "`whitespace` cannot be used with `stemming` or `remove_stopwords`"
             }
+            _ if needs_words && self.is_east_asian() => {
+                "`kuromoji`, `smartcn` and `nori` cannot be used with `stemming` or `remove_stopwords`"
+            }
             _ if needs_words && self.case_sensitive => {
                 "`case_sensitive` cannot be used with `stemming` or `remove_stopwords`"
             }
@@ -128,6 +130,10 @@ impl TextOptions {
             }
             _ => return None,
         })
+    }
+
+    pub(crate) fn is_east_asian(&self) -> bool {
+        self.analysis().tokenizer == Tokenizer::Kuromoji
     }
 
     /// As a schema stores them. Equal options give equal text.
@@ -140,6 +146,7 @@ impl TextOptions {
         Analysis {
             tokenizer: match self.tokenizer {
                 Tokenizer::WordV3 => Tokenizer::WordV4,
+                Tokenizer::Smartcn | Tokenizer::Nori => Tokenizer::Kuromoji,
                 other => other,
             },
             max_token_length: self.max_token_length,

@@ -9,6 +9,7 @@ use std::ops::Range;
 use freshet_governor::spend;
 
 use super::analysis::{Analysis, Tokenizer};
+use super::east_asian;
 use super::filters::{token_in, token_of};
 use super::language::Language;
 use super::legal::{self, PlainText};
@@ -238,6 +239,9 @@ impl Analysis {
         let mut visit_at = |bytes: Range<usize>| visit(&[Word::at(text, bytes.clone())], bytes);
         match self.tokenizer {
             Tokenizer::WordV3 | Tokenizer::WordV4 => split_at_boundaries(text, visit_at),
+            Tokenizer::Kuromoji | Tokenizer::Smartcn | Tokenizer::Nori => {
+                east_asian::split(text, visit_at)
+            }
             Tokenizer::PreTokenizedArray => visit_at(0..text.len()),
             Tokenizer::Whitespace => text.split_whitespace().for_each(|word| {
                 let start = word.as_ptr().addr() - text.as_ptr().addr();
