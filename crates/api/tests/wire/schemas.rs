@@ -126,7 +126,7 @@ fn bad_declarations_are_refused() {
         400 | not a string | "year": {"full_text_search": true}
         400 | unknown field `stem` | "title": {"full_text_search": {"stem": true}}
         400 | unknown variant `latin` | "title": {"full_text_search": {"language": "latin"}}
-        400 | `nori` is not supported | "title": {"full_text_search": {"tokenizer": "nori"}}
+        400 | `word_v2` is not supported | "title": {"full_text_search": {"tokenizer": "word_v2"}}
         400 | from 1 to 254 | "title": {"full_text_search": {"max_token_length": 255}}
         400 | above 0 | "title": {"full_text_search": {"k1": 0}}
         400 | from 0 to 1 | "title": {"full_text_search": {"b": 1.1}}
