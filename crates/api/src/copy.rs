@@ -1,14 +1,16 @@
 //! The source of a copy, the calls that run one in the background, and the call that undoes a deletion.
 
+use freshet_model::request::limits::MAX_PAGE_SIZE;
 use freshet_model::request::{format_datetime, parse_datetime};
 use freshet_model::{CopyKind, CopyRequest, Error, Name, refuse};
-use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use crate::encryption::{EncryptionBody, parse_encryption};
 use crate::json::{Later, Members, Object, as_text, parse_body, parse_part, refuse_later};
+use crate::list::{ListRequest, parse_list};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -93,10 +95,57 @@ pub fn render_ending(status: u16, reply: &[u8], finished_at: i64) -> Vec<u8> {
 
 /// The reply to a poll of a copy, which is running unless it has an [`ending`](render_ending).
 pub fn render_poll(token: &str, started_at: i64, ending: Option<&[u8]>) -> Vec<u8> {
+    describe(token, started_at, ending).to_string().into_bytes()
+}
+
+fn describe(token: &str, started_at: i64, ending: Option<&[u8]>) -> Value {
     let ending = ending.and_then(|it| serde_json::from_slice(it).ok()).map(Value::Object);
     let mut reply = ending.unwrap_or_else(|| json!({"status": "running"}));
     reply["token"] = token.into();
     reply["type"] = "copy_from_namespace".into();
     reply["start_time"] = format_datetime(started_at).to_string().into();
+    reply
+}
+
+/// A copy's place in a listing: when it was started, and what tells it from others of that time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OperationCursor(i64, u64);
+
+impl OperationCursor {
+    /// `key` is a hash.
+    pub fn new(started_at: i64, key: u128) -> Self {
+        Self(started_at, key as u64)
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (started_at, key) = text.split_once('_')?;
+        Some(Self(started_at.parse().ok()?, key.parse().ok()?))
+    }
+}
+
+/// The cursor and the page size in the query string of a listing of copies.
+pub fn parse_operations(query_string: &str) -> Result<(Option<OperationCursor>, usize), Error> {
+    let ListRequest { after, limit, .. } = parse_list(query_string)?;
+    match after.as_deref().map(OperationCursor::parse) {
+        Some(None) => refuse!("`cursor` must be the `next_cursor` of an earlier page"),
+        after => Ok((after.flatten(), limit.min(MAX_PAGE_SIZE))),
+    }
+}
+
+/// The reply to that, given at least a page of copies if there are so many, each with its token and its ending.
+pub fn render_operations(
+    all: &[(OperationCursor, &str, Option<&[u8]>)],
+    page_size: usize,
+) -> Vec<u8> {
+    let entries = all.iter().take(page_size).map(|(place, token, ending)| {
+        let mut entry = describe(token, place.0, *ending);
+        entry.as_object_mut().map(|it| it.remove("result"));
+        entry
+    });
+    let mut reply = json!({"operations": Value::from_iter(entries)});
+    if all.len() > page_size {
+        let OperationCursor(started_at, key) = all[page_size - 1].0;
+        reply["next_cursor"] = format!("{started_at}_{key}").into();
+    }
     reply.to_string().into_bytes()
 }

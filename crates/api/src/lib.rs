@@ -34,7 +34,10 @@ mod token;
 mod write;
 
 pub use across::{QueryAcross, Selection, parse_query_across, render_error_in};
-pub use copy::{check_undeletion, render_ending, render_poll, render_started};
+pub use copy::{
+    OperationCursor, check_undeletion, parse_operations, render_ending, render_operations,
+    render_poll, render_started,
+};
 pub use explain::render_explanation;
 pub use freshet_model::request::unsupported;
 pub use fusion::Fusion;

@@ -21,6 +21,7 @@ use crate::deferral::{Deferrals, Token, finished};
 use crate::forward::Request;
 use crate::gzip;
 use crate::holders::MAX_CARRIED_BYTES;
+use crate::operations::Operations;
 use crate::records::LateRecord;
 use crate::reply::Reply;
 use crate::routing::{Arrival, Router};
@@ -43,11 +44,17 @@ pub(crate) struct BackgroundCopies {
     router: Arc<Router>,
     deferrals: Arc<Deferrals>,
     copies: Mutex<BTreeMap<(Tenant, u128), Ending>>,
+    pub(crate) operations: Operations,
 }
 
 impl BackgroundCopies {
     pub(crate) fn new(router: Arc<Router>, deferrals: Arc<Deferrals>) -> Arc<Self> {
-        Arc::new(Self { router, deferrals, copies: Mutex::default() })
+        Arc::new(Self {
+            router,
+            deferrals,
+            copies: Mutex::default(),
+            operations: Operations::default(),
+        })
     }
 
     /// Answers a request to start a copy, or the fetch of one that was `deferred`. `make` takes it to the owner
@@ -71,7 +78,7 @@ impl BackgroundCopies {
             let starts = Some(Box::new(token.key));
             reply = make(Request { starts, accepts_gzip: false, ..request.clone() }).await;
             if reply.status == 200 {
-                self.see_through(request, token, Some(record));
+                self.see_through(request, (token, &text), Some(record));
                 let started = Reply::ok(api::render_started(&text));
                 reply = if deferred.is_some() { finished(started) } else { started };
             }
@@ -88,10 +95,10 @@ impl BackgroundCopies {
         path: &str,
     ) -> Result<Reply, Reply> {
         self.make_room(request.tenant, token)?;
-        let mut ending = self.see_through(request, token.clone(), None);
+        let text = path.rsplit('/').next().unwrap_or_default();
+        let mut ending = self.see_through(request, (token.clone(), text), None);
         let ended = async { ending.wait_for(Option::is_some).await.ok()?.clone() };
         let ending = self.router.owner.host.timeout(POLL_WAIT, ended).await.ok().flatten();
-        let text = path.rsplit('/').next().unwrap_or_default();
         Ok(Reply::ok(api::render_poll(text, token.issued_ms, ending.transpose()?.as_deref())))
     }
 
@@ -126,7 +133,7 @@ impl BackgroundCopies {
     fn see_through(
         self: &Arc<Self>,
         request: Request,
-        token: Token,
+        (token, text): (Token, &str),
         record: Option<LateRecord>,
     ) -> Ending {
         let (tenant, RequestHash(key)) = (request.tenant, token.key);
@@ -137,6 +144,8 @@ impl BackgroundCopies {
         let (this, (end, ending)) = (self.clone(), watch::channel(None));
         copies.insert((tenant, key), ending.clone());
         drop(copies);
+        let id = (tenant, api::OperationCursor::new(token.issued_ms, key));
+        self.operations.begin(id, request.name.clone(), text);
         self.router.owner.host.detach(async move {
             let reply = this.resend_until_answered(request, &token).await;
             if let Some(record) = record {
@@ -151,10 +160,12 @@ impl BackgroundCopies {
                 }
                 _ => {
                     this.copies.lock().remove(&(tenant, key));
+                    this.operations.end(id, None, this.router.owner.host.now());
                     end.send_replace(Some(Err(reply)));
                     return;
                 }
             };
+            this.operations.end(id, Some(body.clone()), this.router.owner.host.now());
             end.send_replace(Some(Ok(body)));
             // If it has been pushed out meanwhile, its place may be another's.
             if this.router.owner.host.timeout(ENDING_TIME, end.closed()).await.is_err() {

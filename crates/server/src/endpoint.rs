@@ -98,6 +98,8 @@ pub(crate) enum Endpoint {
     Prefixes,
     /// Makes a token that carries a filter.
     Tokens,
+    /// Lists the copies into a namespace that were started in the background.
+    Operations(Name),
 }
 
 impl Endpoint {
@@ -126,9 +128,16 @@ impl Endpoint {
             };
         };
         let (name, action) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
+        let name = || Name::within(tenant, &percent_decode_str(name).decode_utf8_lossy());
+        if (version, action) == ("/v1", "/operations") {
+            return if method == Method::GET {
+                Ok(Self::Operations(name()?))
+            } else {
+                Err(wrong_method())
+            };
+        }
         let operation = operation(version, action, method)?;
-        let name = Name::within(tenant, &percent_decode_str(name).decode_utf8_lossy())?;
-        Ok(Self::Namespace(name, operation))
+        Ok(Self::Namespace(name()?, operation))
     }
 
     pub(crate) fn access(&self) -> Access {
@@ -138,6 +147,8 @@ impl Endpoint {
             // It changes no data, but it slows every reader down.
             Self::Namespace(_, Operation::PurgeCache) => Access::Write,
             Self::Namespace(..) | Self::QueryAcross | Self::List | Self::Tokens => Access::Read,
+            // As a poll does.
+            Self::Operations(_) => Access::Write,
             Self::Status => Access::Monitor,
             Self::Backups | Self::Prefixes => Access::Admin,
         }
@@ -152,6 +163,7 @@ impl Endpoint {
             Self::Backups => "backups",
             Self::Prefixes => "prefixes",
             Self::Tokens => "token",
+            Self::Operations(_) => "list_operations",
         }
     }
 
@@ -192,9 +204,6 @@ fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, 
         ("/v1", "/_debug/purge_cache", _) => (Method::GET, Operation::PurgeCache),
         ("/v2", "/async", _) => (Method::POST, Operation::StartCopy),
         ("/v1", "/undelete", _) => (Method::POST, Operation::Undelete),
-        ("/v1", "/operations", "GET") => {
-            return Err(freshet_model::request::unsupported("listing operations").into());
-        }
         ("/v1", _, _) if action.starts_with(OPERATIONS) => return Err(wrong_method()),
         _ => return Err(no_such_call()),
     };

@@ -220,6 +220,8 @@ pub(crate) enum Message {
     Offer(Offer),
     /// As `Answered`, for several. It needs `format-8`.
     AllAnswered(Vec<BodyId>),
+    /// Answered with the copies in the background that the node knows of.
+    Operations(crate::operations::Question),
 }
 
 /// How far a query has come.

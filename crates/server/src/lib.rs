@@ -42,6 +42,7 @@ mod model_query;
 mod models;
 pub mod net;
 mod node;
+mod operations;
 mod packed;
 mod records;
 mod reply;

@@ -22,6 +22,16 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Started", record([("token", string(), "To poll the copy with.")])),
         ("Token", token()),
         ("Operation", background_copy()),
+        (
+            "Operations",
+            object(
+                &["operations"],
+                [
+                    ("operations", array(named("Operation")), "Without their `result`."),
+                    ("next_cursor", string(), "Only while more remain."),
+                ],
+            ),
+        ),
         ("Purge", purge()),
         ("Recall", recall()),
     ];

@@ -114,7 +114,7 @@ fn declaration() -> Value {
 
 #[rustfmt::skip]
 fn text_options() -> Value {
-    let tokenizers = one_of(&["word_v3", "word_v4", "legal", "whitespace", "pre_tokenized_array"]);
+    let tokenizers = one_of(&["word_v3", "word_v4", "legal", "kuromoji", "smartcn", "nori", "whitespace", "pre_tokenized_array"]);
     object(&[], [
         ("tokenizer", tokenizers, "At first `word_v4`. It stays as it is when left out."),
         ("language", either(&[string(), null()]), "For stemming and stop words; `english` by default."),

@@ -322,6 +322,11 @@ impl Node {
                 apart(|| self.query_across(id, &authorized, (head, body), arrival, named)).await
             }
             Endpoint::List => apart(|| self.list(grant, head)).await.unwrap_or_else(Reply::from),
+            Endpoint::Operations(name) => {
+                let (node, query) = ((host, self.cluster()), head.uri.query().unwrap_or_default());
+                let list = || self.0.background.operations.list(node, (grant.tenant, name), query);
+                apart(list).await.unwrap_or_else(Reply::from)
+            }
             Endpoint::Prefixes => {
                 Reply::ok(freshet_api::render_prefixes(&self.0.keys.prefix_holders()))
             }

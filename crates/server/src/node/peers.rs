@@ -74,6 +74,9 @@ impl Node {
                 self.owner().parts.release((tenant, run));
                 return Some(Bytes::new());
             }
+            Ok(Message::Operations(question)) => {
+                return Some(self.0.background.operations.answer(&question, now).encode());
+            }
             Ok(Message::Report) => return Some(self.report(now).encode()),
             Err(error) => {
                 let reason = format!("the owner could not read the request: {error}");

@@ -69,7 +69,7 @@ impl Node {
             }
             None => (Endpoint::parse(method, path, grant.tenant_id)?, None),
         };
-        let foreign = matches!(&endpoint, Endpoint::Namespace(name, _) if !grant.covers(name));
+        let foreign = matches!(&endpoint, Endpoint::Namespace(name, _) | Endpoint::Operations(name) if !grant.covers(name));
         // Any other call would tell of rows that no filter has passed.
         let is_beyond_token = grant.claims.is_some() && !endpoint.is_query();
         if foreign || is_beyond_token || !grant.access.includes(endpoint.access()) {

@@ -115,7 +115,11 @@ impl Record<'_> {
     }
 
     pub(super) fn namespace(&self) -> Option<&Name> {
-        if let Endpoint::Namespace(name, _) = self.endpoint? { Some(name) } else { None }
+        if let Endpoint::Namespace(name, _) | Endpoint::Operations(name) = self.endpoint? {
+            Some(name)
+        } else {
+            None
+        }
     }
 
     fn is_poll(&self) -> bool {

@@ -106,3 +106,37 @@ fn no_poll_makes_a_copy_that_was_reported_as_failed() {
         assert_eq!(client.insist(0, "copy", &READ).await.0, Answer::Absent);
     });
 }
+
+#[test]
+fn copies_are_listed_in_order_and_once_through_any_node() {
+    tell(adjust, async |client| {
+        create(client).await;
+        let list = async |node, path: &str| {
+            body_of(
+                &send(client, node, Request::get(format!("/v1/namespaces/{path}")), &Value::Null)
+                    .await,
+            )
+        };
+        assert_eq!(list(1, "copy/operations").await, json!({"operations": []}));
+        let first = body_of(&start(client, Request::post(START)).await);
+        assert_eq!(list(2, "copy/operations").await["operations"][0]["token"], first["token"]);
+        assert_eq!(ending(client, 1, &first).await, 200);
+        client.manage("DELETE", "/v2/namespaces/copy".into(), Value::Null).await;
+        let second = body_of(&start(client, Request::post(START)).await);
+        assert_eq!(ending(client, 2, &second).await, 200);
+
+        let page = list(1, "copy/operations?page_size=1").await;
+        let rest =
+            list(0, &format!("copy/operations?cursor={}", page["next_cursor"].as_str().unwrap()))
+                .await;
+        for (page, started) in [(&page, first), (&rest, second)] {
+            let [listed] = &page["operations"].as_array().unwrap()[..] else { panic!("{page}") };
+            assert_eq!(
+                (&listed["token"], &listed["status"]),
+                (&started["token"], &json!("finished"))
+            );
+        }
+        assert_eq!(rest.get("next_cursor"), None);
+        assert_eq!(list(0, &format!("{NAME}/operations")).await["operations"], json!([]));
+    });
+}
