@@ -116,7 +116,9 @@ def lag() -> float:
 
 async def load(names: list[str], victim: subprocess.Popen[bytes]) -> tuple[list[tuple[float, str, int]], list[float]]:
     """Each acknowledged write with its time, and the lag in each second."""
-    acknowledged, lags, began = [], [], time.time()
+    acknowledged: list[tuple[float, str, int]] = []
+    lags: list[float] = []
+    began = time.time()
 
     async def write(name: str, id: int) -> None:
         await post(NODES[:2] if victim.poll() is None else NODES[:1], f"/v2/namespaces/{name}", row(id))
