@@ -20,7 +20,7 @@ The options below were weighed by reading the code, and only the chosen ones wer
 | A copy's rows? | Keep their stamps | Whoever polls a name that is deleted and filled again, which is how undoing works, misses every row |
 | | A least stamp for the namespace | It cannot serve a load that adds segments to existing ones |
 | | **A stamp for each segment, in the head** | A filter on it is a constant, and the next merge writes it into the rows, as for [a derived attribute](ordinary-metadata.md). The stamp is known only at the swap, so the copy's segments are opened again there, from the cache |
-| Older rows? | **Null** | They are older than any poll. Without `format-8` a query that names it is refused, since it would silently find nothing |
+| Older rows? | **Null** | They are older than any poll. Without `format-8` a filter by it is refused, since it would silently find nothing |
 
 After a restore, every row is new to an alert. That is noisy, but a restore can bring back older versions, which a mirror must see.
 

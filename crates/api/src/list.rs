@@ -2,7 +2,7 @@
 
 use freshet_model::request::limits::{MAX_LISTED_NAMES, MAX_PAGE_SIZE};
 use freshet_model::request::{excerpt, format_datetime, parse_datetime};
-use freshet_model::{Error, Name, NamePage, Overview, TenantId, WRITTEN_AT, refuse};
+use freshet_model::{Error, Name, NamePage, Overview, TenantId, refuse};
 use serde_json::{Value, json};
 
 use crate::json::count;
@@ -137,12 +137,4 @@ fn render(page: &NamePage, entries: Value, next_since: Option<i64>) -> Vec<u8> {
     Value::from_iter([("namespaces", entries)].into_iter().chain(cursor).chain(next))
         .to_string()
         .into_bytes()
-}
-
-/// For a cluster without `format-8`, whose rows have no `$written_at`, so that a poll would silently find nothing.
-pub fn refuse_written_at(query: &[u8]) -> Result<(), Error> {
-    if memchr::memmem::find(query, format!("\"{WRITTEN_AT}\"").as_bytes()).is_some() {
-        refuse!("`{WRITTEN_AT}` needs the operator to run `freshet features --enable format-8`");
-    }
-    Ok(())
 }

@@ -11,8 +11,9 @@ use base64::engine::general_purpose::STANDARD;
 use freshet_governor::{Stages, hold, spend};
 use freshet_model::request::format_datetime;
 use freshet_model::{
-    Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, Precision,
-    QueryOutcome, Recall, Row, Scalar, Schema, Stamps, TenantId, Value, Vector, WriteOutcome,
+    Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, Notes,
+    Precision, QueryOutcome, Recall, Row, Scalar, Schema, Stamps, Tally, TenantId, Value, Vector,
+    WriteOutcome,
 };
 use half::f16;
 use serde::{Deserialize, Serialize};
@@ -106,20 +107,20 @@ impl Returned {
 pub struct QueryReply<'a> {
     outcome: &'a QueryOutcome,
     options: ReplyOptions,
-    fused: Option<Answer>,
+    fused: Option<Vec<Answer>>,
     returned: Returned,
 }
 
 impl<'a> QueryReply<'a> {
     /// Does that fusion.
     pub fn new(outcome: &'a QueryOutcome, options: ReplyOptions) -> Self {
-        let fused = options.fusion.map(|fusion| fusion.fuse(&outcome.answers));
+        let fused = options.fusion.map(|fusion| fusion.apply(&outcome.answers));
         let reply = Self { outcome, options, fused, returned: Returned::default() };
         Self { returned: reply.answers().iter().fold(reply.returned, Returned::and), ..reply }
     }
 
     fn answers(&self) -> &[Answer] {
-        self.fused.as_ref().map_or(&self.outcome.answers[..], std::slice::from_ref)
+        self.fused.as_ref().unwrap_or(&self.outcome.answers)
     }
 
     /// Its rows, in order.
@@ -149,6 +150,7 @@ impl<'a> QueryReply<'a> {
         if !outcome.lacking.is_empty() {
             out.text(r#","lacking":"#).json(&outcome.lacking);
         }
+        outcome.notes.iter().for_each(|notes| out.notes(notes, outcome.answers.len()));
         let (size, ratio) = (outcome.size, outcome.cache_hit_ratio);
         out.text(r#","billing":{"billable_logical_bytes_queried":"#).json(&size.logical_bytes);
         out.text(r#","billable_logical_bytes_returned":"#).json(&returned_bytes);
@@ -407,6 +409,23 @@ impl Buffer {
         }
     }
 
+    /// Any queries beyond those that were `asked` are probes.
+    fn notes(&mut self, Notes { lacks_candidates, profile }: &Notes, asked: usize) {
+        if *lacks_candidates {
+            self.member("candidates_exhausted").json(&true);
+        }
+        let Some(profile) = profile else { return };
+        let milliseconds = |time: Duration| time.as_micros() as f64 / 1e3;
+        let steps = profile.steps().iter().filter(|it| it.0.1.is_none_or(|query| query < asked));
+        let steps = steps.map(|((phase, query), Tally { runs, rows, time, wait })| {
+            json!({
+                "step": phase, "query": query, "runs": runs, "rows": rows,
+                "ms": milliseconds(*time), "wait_ms": milliseconds(*wait),
+            })
+        });
+        self.member("profile").json(&Vec::from_iter(steps));
+    }
+
     fn labelled(&mut self, aggregates: &[(String, Aggregated)]) {
         self.text("{").separated(aggregates, |out, (label, aggregated)| {
             out.json(label);
@@ -435,7 +454,7 @@ impl Buffer {
     fn computed(&mut self, computed: &Computed) {
         match computed {
             Computed::Number(number) => self.measure(*number),
-            Computed::Null | Computed::Group(_) => self.json(&()),
+            Computed::Null | Computed::Group(_) | Computed::Point(..) => self.json(&()),
             Computed::Namespace(name) => self.json(name.as_str()),
             Computed::Bool(value) => self.json(value),
             Computed::Fragments(fragments) => self.array(fragments, Self::fragment),

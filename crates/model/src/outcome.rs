@@ -1,12 +1,14 @@
 //! What successful requests return, before it is put into JSON.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Computed, Document, Id, Measure, MeasuredRecall, Name, Scalar, Schema};
+use crate::request::QueryRequest;
+use crate::{Computed, Document, Id, Measure, MeasuredRecall, Name, Profile, Scalar, Schema};
 
 /// The rows that one kind of operation touched.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +78,7 @@ impl Row {
         let bytes = |(_, computed): &(_, Computed)| match computed {
             Computed::Fragments(fragments) => fragments.iter().map(|it| it.text.len() as u64).sum(),
             Computed::Group(_) | Computed::Namespace(_) => 0,
+            Computed::Point(_, vector) => size_of_val(&*vector.0) as u64,
             Computed::Null | Computed::Number(_) | Computed::Bool(_) => size_of::<f32>() as u64,
         };
         self.document.logical_bytes() + self.computed.iter().map(bytes).sum::<u64>()
@@ -104,7 +107,7 @@ pub enum Answer {
     Aggregates(Vec<(String, Aggregated)>),
     /// Aggregates by group.
     Groups {
-        /// For each in ascending order, its labelled keys and then its numbers.
+        /// For each in order, its labelled keys and then its numbers.
         groups: Vec<Vec<(String, Aggregated)>>,
         /// Whether the limit has left any out.
         more: bool,
@@ -112,6 +115,18 @@ pub enum Answer {
 }
 
 impl Aggregated {
+    /// The order of two values of one key or aggregate, with null first.
+    pub fn compare(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Integer(ours), Self::Integer(theirs)) => ours.cmp(theirs),
+            // Adding zero makes the two zeros equal.
+            (Self::Float(ours), Self::Float(theirs)) => (ours + 0.0).total_cmp(&(theirs + 0.0)),
+            (Self::Float(_), _) => Ordering::Greater,
+            (_, Self::Float(_)) => Ordering::Less,
+            _ => self.values().cmp(other.values()),
+        }
+    }
+
     /// The values of rows that it shows, which a count or a sum does not.
     pub fn values(&self) -> &[Scalar] {
         match self {
@@ -131,6 +146,15 @@ impl Answer {
             Self::Groups { groups, .. } => groups,
         };
         groups.iter().flatten()
+    }
+
+    /// How many rows or groups it has. Ungrouped aggregates are one group.
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Rows(rows) => rows.len(),
+            Self::Aggregates(_) => 1,
+            Self::Groups { groups, .. } => groups.len(),
+        }
     }
 
     /// Its rows, of which aggregates have none.
@@ -165,6 +189,24 @@ pub struct QueryOutcome {
     pub stamps: Stamps,
     /// Of several namespaces, those that lack a vector or a text by which it ranks.
     pub lacking: Vec<Name>,
+    /// What few replies have.
+    pub notes: Option<Box<Notes>>,
+}
+
+/// See [`QueryOutcome::notes`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Notes {
+    /// A page under `limit.distinct` is short, though rows beyond its candidates might have filled it.
+    pub lacks_candidates: bool,
+    /// Set if the request asked for it.
+    pub profile: Option<Profile>,
+}
+
+impl Notes {
+    /// Those of a request that has only its `profile` so far, if it asked for that.
+    pub fn of(request: &QueryRequest, profile: Profile) -> Option<Box<Self>> {
+        request.is_profiled().then(|| Box::new(Self { profile: Some(profile), ..Self::default() }))
+    }
 }
 
 /// The commit stamps of the last changes that a query saw, in milliseconds since 1970.

@@ -109,9 +109,9 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
         began.elapsed().as_secs_f64(),
     );
     println!(
-        "That backup has every write that was acknowledged before {}{}.",
+        "Each has every write that was acknowledged before {}{}.",
         time_text(job.extent.complete_until),
-        if job.extent.stragglers.is_empty() { "" } else { ", but for the namespaces above" }
+        if job.extent.stragglers.is_empty() { "" } else { ", but for those above" }
     );
     if earlier > 0 {
         println!("{earlier} more had been restored already, and were left as they are now.");

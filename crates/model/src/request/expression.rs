@@ -51,6 +51,17 @@ pub struct SelectRequest {
 }
 
 impl Expression {
+    /// Whether it compares `$written_at`, even in a subquery.
+    pub fn compares_stamps(&self) -> bool {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::compares_stamps),
+            Self::Not(part) => part.compares_stamps(),
+            Self::Compare(_, _, Operand::Select(select)) if select.filter.compares_stamps() => true,
+            Self::Compare(name, ..) => name == WRITTEN_AT,
+            Self::Tokens(..) | Self::Pattern(..) => false,
+        }
+    }
+
     /// A row gets its stamp only as its entry is closed, so a write would take the latest rows' for null.
     fn check_use_of_stamps(&self, binder: &Binder) -> Result<(), Error> {
         let (Self::Compare(name, _, operand), Purpose::Write) = (self, binder.purpose) else {

@@ -470,7 +470,11 @@ impl Resolver<'_> {
                 hold(newer.as_ref().map_or(0, Document::resident_bytes));
                 document.clone_from(newer);
             }
-            document.iter_mut().for_each(|document| self.lacking.complete(document));
+            if let Some(document) = document {
+                // A write compares and patches rows as they are before they are stamped.
+                document.attributes.truncate(document.own_attributes().len());
+                self.lacking.complete(document);
+            }
         }
         Ok(documents)
     }
