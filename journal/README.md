@@ -69,6 +69,7 @@ The testers and reviewers that these pages mention were language models.
 - [Backups](backups.md)
 - [What is new: stamps on rows, and notes of changed names](whats-new.md)
 - [A backup that follows](following-backups.md)
+- [Chinese, Japanese and Korean text](east-asian-text.md)
 - [Customer-managed keys](customer-keys.md)
 - [A lease on a customer's key](key-leases.md)
 - [Ordinary metadata: JSON, and integers that widen](ordinary-metadata.md)

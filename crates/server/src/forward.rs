@@ -227,7 +227,16 @@ pub(crate) enum Message {
     /// As `Answered`, for several. It needs `format-8`.
     AllAnswered(Vec<BodyId>),
     /// Answered with the copies in the background that the node knows of.
-    Operations(crate::operations::Question),
+    Operations(WantedCopies),
+}
+
+/// Which copies a listing is of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct WantedCopies {
+    pub(crate) tenant: Tenant,
+    pub(crate) destination: Name,
+    pub(crate) after: Option<freshet_api::OperationCursor>,
+    pub(crate) limit: usize,
 }
 
 /// How far a query has come.

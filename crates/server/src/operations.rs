@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::forward::Message;
+use crate::forward::{Message, WantedCopies};
 use crate::reply::Reply;
 
 /// How long a finished copy is listed.
@@ -25,15 +25,6 @@ const KEPT_FOR: Duration = Duration::from_secs(3600);
 /// For each tenant, on each node. A further one pushes out the oldest.
 const MAX_FINISHED: usize = 1024;
 const MAX_REPLY_TIME: Duration = Duration::from_secs(2);
-
-/// Which copies a listing is of.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Question {
-    tenant: Tenant,
-    destination: Name,
-    after: Option<OperationCursor>,
-    limit: usize,
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Known {
@@ -80,7 +71,7 @@ impl Operations {
         }
     }
 
-    pub(crate) fn answer(&self, question: &Question, now: Instant) -> Answer {
+    pub(crate) fn answer(&self, question: &WantedCopies, now: Instant) -> Answer {
         let all = self.0.lock();
         let own = all.range((question.tenant, question.after.unwrap_or_default())..);
         let wanted = own.take_while(|((tenant, _), _)| *tenant == question.tenant).filter(
@@ -107,7 +98,7 @@ impl Operations {
     ) -> Result<Reply, Error> {
         let (after, page_size) = api::parse_operations(query)?;
         let question =
-            Question { tenant, destination: destination.clone(), after, limit: page_size + 1 };
+            WantedCopies { tenant, destination: destination.clone(), after, limit: page_size + 1 };
         let ask = async |node| {
             let asked = cluster
                 .ask::<Answer, _>(cluster.way_to(node), Message::Operations(question.clone()));

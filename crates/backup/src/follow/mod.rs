@@ -9,6 +9,7 @@
 //!
 //! A slow or failing namespace holds up no other. All are also visited once a day, in case a note was lost.
 
+mod follower;
 mod round;
 mod visits;
 
@@ -17,72 +18,25 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_bucket::Bucket;
-use freshet_model::{Error, Name, refuse};
+use freshet_model::{Error, refuse};
 use freshet_storage::changes::CLOCK_MARGIN_MS;
 use freshet_storage::features::FORMAT_8;
 
+pub use self::follower::{Event, Follower};
 use self::round::Rounds;
 use self::visits::Visitor;
-use crate::archive::Archive;
 use crate::catalog::Followed;
 use crate::inventory;
 use crate::lock::{Lock, locked};
 use crate::prune::take_over;
-use crate::rekeying::{Rekey, TriedKeys};
+use crate::rekeying::TriedKeys;
 use crate::succession::{check_is_marked, is_original};
-use crate::take::{Options, Taken, read_known_roster, take};
-use crate::transfer::Transfers;
+use crate::take::{Options, read_known_roster, take};
 
 /// After the archive has failed.
 const RESTART_PAUSE: Duration = Duration::from_secs(2);
 /// A store that refuses deletions must not make it begin again and again.
 const PRUNING_PAUSE: Duration = Duration::from_secs(600);
-
-/// What a [`Follower`] tells as it goes.
-#[derive(Debug)]
-pub enum Event<'a> {
-    /// It had to begin with an ordinary backup.
-    Began(&'a Taken),
-    /// It goes on from an earlier command's catalog.
-    Resumed {
-        /// That has every write that was acknowledged before this.
-        complete_until: i64,
-    },
-    /// A catalog has been saved.
-    Saved {
-        /// Its time.
-        time: i64,
-        /// It has every write that was acknowledged before this.
-        complete_until: i64,
-        /// How many namespaces it holds.
-        namespaces: usize,
-        /// How many of those are not as in the backup before.
-        changed: usize,
-        /// How many could not be backed up when they were last tried.
-        failing: usize,
-    },
-    /// A namespace could not be backed up, twice in a row. It will be tried again.
-    Failed(&'a Name, &'a Error),
-    /// Something else has failed, and will be tried again.
-    Trouble(&'a Error),
-}
-
-/// Keeps an archive up to date with the cluster in `source`.
-pub struct Follower<'a> {
-    /// The cluster's bucket.
-    pub source: &'a Bucket,
-    /// Where the backups go.
-    pub archive: &'a Archive,
-    /// What moves the objects.
-    pub transfers: &'a Transfers,
-    /// See [`Options::keep`].
-    pub keep: Option<Duration>,
-    /// See [`Options::rekeys`].
-    pub rekeys: &'a [Rekey],
-    /// Hears of each event.
-    pub report: &'a (dyn Fn(Event<'_>) + Sync),
-}
 
 impl Follower<'_> {
     /// Ends only if it cannot begin, or another command has taken the archive.

@@ -14,8 +14,8 @@ use freshet_storage::paths::HEADS;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
 
+use super::follower::{Event, Follower};
 use super::visits::{Visitor, Visits};
-use super::{Event, Follower};
 use crate::catalog::{Catalog, Followed, Selection};
 use crate::history::History;
 use crate::layout::catalog_key;

@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
-use super::{Event, Follower};
+use super::follower::{Event, Follower};
 use crate::catalog::{Catalog, Line};
 use crate::inventory::{Folder, Inventory};
 use crate::lock::Lock;

@@ -2,19 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_bucket::Bucket;
+use freshet_bucket::{Bucket, Listed};
 use freshet_format::envelope;
 use freshet_model::{Error, Name};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use super::{CLOCK_MARGIN_MS, COVER_MS, KEPT_MS, NOTE_SPAN_MS, Note, Unstored, key, parse_key};
 use crate::errors::unreachable;
-use crate::list::{PAGE_KEYS, pages};
+use crate::list::{PAGE_KEYS, Walk, pages};
 use crate::paths::{CHANGES, MARKERS, Marker};
 
 /// To read more notes would take about as long as to look at every namespace.
 const MAX_NOTES: usize = 2048;
 const CONCURRENT_READS: usize = 64;
+/// Every namespace that was written in the last day may have a reminder among them.
+const ALL_MARKERS: Walk = Walk { folder: MARKERS, width: 32, keeps_namespaces_whole: false };
 /// A node whose open note is older than this is not waited for.
 const PATIENCE_MS: i64 = 15_000;
 
@@ -140,12 +143,18 @@ impl Reading<'_> {
 
     /// Takes each namespace that has a marker to have changed `now`. A reminder shows no change.
     async fn read_markers(&mut self, now: i64) -> Result<(), Error> {
-        let mut pages = pages(self.bucket, MARKERS, None, None);
-        while let Some(page) = pages.try_next().await? {
+        let (bucket, time, names) = (self.bucket, now.max(self.time), Mutex::new(Vec::new()));
+        let list = |after: Option<String>| async move {
+            bucket.list(MARKERS, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)
+        };
+        let add = |page: Vec<Listed>| {
             let markers = page.iter().filter_map(|it| Marker::parse(&it.key));
-            let names = markers.filter(|(_, marker)| marker.due.is_none());
-            self.add(0, names.map(|(name, _)| (name, now.max(self.time))).collect());
-        }
+            let changed = markers.filter(|(_, marker)| marker.due.is_none());
+            names.lock().extend(changed.map(|(name, _)| (name, time)));
+            std::future::ready(Ok(()))
+        };
+        ALL_MARKERS.run(list, add).await?;
+        self.add(0, names.into_inner());
         Ok(())
     }
 }

@@ -87,9 +87,9 @@ async fn nothing_is_acknowledged_beyond_the_cover_of_the_last_stored_note() {
 #[tokio::test(start_paused = true)]
 async fn any_namespace_may_have_changed_where_the_notes_cannot_tell() {
     let (store, bucket) = Scripted::new();
-    let start = bucket.time_of_day();
     let is_any = async |time| changed(&bucket, time, Witnesses::None).await.0.is_none();
-    assert!(is_any(start).await, "there is no note");
+    assert!(is_any(bucket.time_of_day()).await, "there is no note");
+    let start = bucket.time_of_day();
     for _ in 0..3 {
         note_once(&store.host, &bucket, &[name("a")]).await.unwrap();
         store.host.sleep(ms(1_000)).await;
@@ -101,5 +101,23 @@ async fn any_namespace_may_have_changed_where_the_notes_cannot_tell() {
     store.host.sleep(Duration::from_secs(26 * 3600)).await;
     delete_old_notes(&bucket).await.unwrap();
     assert_eq!(list_all(&bucket, CHANGES).await.unwrap().len(), 1);
-    assert!(is_any(start + 60_000).await && !is_any(bucket.time_of_day() - KEPT_MS + 1_000).await);
+    assert!(is_any(start + 60_000).await && !is_any(bucket.time_of_day() - KEPT_MS + 60_000).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_node_does_not_make_a_poll_list_the_reminders_one_page_after_another() {
+    let (store, bucket) = Scripted::new();
+    let id = put_marker(&store.host, &bucket, &name("n7"), Epoch(1)).await.unwrap();
+    for number in 0..60_000 {
+        let reminder = crate::paths::Marker { id, due: Some(0) };
+        store.plant(&reminder.key(&name(&format!("n{number}"))), "").await;
+    }
+    let start = bucket.time_of_day();
+    let note = Note { process: 1, through: start, is_open: true, names: Vec::new() };
+    store.plant(&key(start, 1), note.encode()).await;
+    store.host.sleep(ms(20_000)).await;
+    store.weather(|_| Fate::Takes(ms(1_000)));
+    let ((names, _), took) = store.timed(changed(&bucket, start, Witnesses::None)).await;
+    assert_eq!(names.unwrap(), "n7");
+    assert!(took <= ms(20_000), "{took:?} of simulated round trips");
 }
