@@ -111,16 +111,8 @@ fn no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore() {
         // A lone node releases the name. A handover would leave a marker in any case.
         |plan| plan.nodes = 1,
         async |client| {
-            create(client).await;
-            let (fleet, sent) = (&client.fleet, std::sync::OnceLock::new());
-            let storage = &fleet.world.storage;
-            let restore = restore_with_a_pause(client, async |segment| {
-                sleep(ms(1_000)).await;
-                sent.set((segment.to_owned(), storage.read(segment).unwrap())).unwrap();
-                storage.overwrite(segment, None);
-                sleep(HOUR).await;
-            });
-            assert!(tokio::time::timeout(ms(10_000), restore).await.is_err());
+            let (segment, body) = kill_a_restore_amid_an_upload(client).await;
+            let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
             client.insist(client.unique(), "restored", &Operation::Purge).await;
             let lands_at = fleet.world.now() + ms(25_000);
             sleep(ms(3_000)).await;
@@ -136,7 +128,6 @@ fn no_restart_ends_the_wait_for_the_late_upload_of_a_killed_restore() {
                 assert_eq!((code, &reply["is_purging"]), (200, &json!(true)), "{reply}");
                 sleep(ms(1_000)).await;
             }
-            let (segment, body) = sent.into_inner().unwrap();
             storage.overwrite(&segment, Some(body));
             assert!(super::erasure::await_purge(client, "restored").await["purged_at"].is_string());
             assert!(fleet.world.now() < lands_at + 2 * MINUTE, "the purge took too long");
