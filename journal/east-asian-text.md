@@ -13,7 +13,7 @@ Only the last was built. The sizes of the others are from memory, and none was m
 | Lindera, with the dictionaries that Lucene uses | The best tokens, but its build downloads tens of megabytes for each language |
 | A dictionary that the operator supplies | Two indexers could disagree about a text's tokens |
 | Overlapping pairs of characters | No data, but highlights and proximity count on words that do not overlap, and one character finds nothing |
-| **ICU's segmenter, and a list of Korean particles** | Its dictionary comes in the crate, and is pinned by `Cargo.lock`. SIZE |
+| **ICU's segmenter, and a list of Korean particles** | Its dictionary comes in the crate, and is pinned by `Cargo.lock`. It adds about 4 MB to the program, judging by its read-only data, and four crates to the build |
 
 ICU has no Korean dictionary, so that part is our own. A particle is split off and kept as a word, again and again from the end, so `전문가` and `전문가를` begin with the same tokens though the split is wrong.
 Particles that also end many nouns need two syllables before them. Otherwise `정의` and `정도` would share a token.

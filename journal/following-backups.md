@@ -24,7 +24,18 @@ If a catalog or a removal may have failed, the process gives up the lock and tak
 
 The roofline of the lag is the nodes' five seconds between notes, one poll, one visit and one catalog, and then the wait for the next catalog. With listings of 1-2 s that is about 25 s. The stated lag has eight more, for clocks.
 
-MEASURED
+## The drill
+
+`benchmarks/backup_drill.py`, with the tests' build, two nodes and all else on three cores of a busy machine. Both buckets took 100-200 ms, and 1-2 s a listing. Half of the writes went to 20 namespaces, and a node was killed halfway. One run each.
+
+| Namespaces; writes a second | Lag before the kill: median; most | After it | The oldest lost write | The restore vouched until |
+|---|---|---|--:|--:|
+| 300; 20 | 25; 34 s | 35; 41 s | 22 s | 42 s |
+| 30,000; 40, markers listed in turn | 29; 37 s | 43; 72 s | **63 s** | 73 s |
+DRILL
+
+The second failed. The guess had been that markers are few. But each namespace that was written in the last day has a reminder among them, and after the kill no catalog was saved for over 30 s. They are now listed 32 pages at a time, which for 60,000 takes under 20 round trips in a unit test.
+On quick buckets, the first backup of the 30,000 had caught up in 85 s, and their restore took 194 s. 60,000 were not tried to the end.
 
 ## What is left
 

@@ -43,10 +43,31 @@ A first plan had a flag for each node, and a janitor to remove those of dead one
 
 The time is the bucket's, to within about three seconds. So `next_changed_since` lies eight seconds back, and a name is often listed twice. A cursor with a place for each node would be exact, but a client could not make the first one from its own clock.
 
-MEASURED
+## What it costs
+
+The counted costs, with other changes of the same day beside these:
+
+| | Before | After |
+|---|--:|--:|
+| PUTs for each write of a burst | 0.07 | 0.08 |
+| A first write on an idle node: PUTs; allocations | 4; 493 | 5; 535 |
+| A cold query of wide rows: allocations | 1,789 | 1,998 |
+
+The last was not traced, and may be another change's. Every other count stayed within its tolerance. The further PUT goes beside the entry's. A busy node makes one in five seconds whatever its rate, which is 0.01% of the headline's PUTs.
+
+A stamp takes about 11 bytes in the log and in a row, and has a column of its own. CPUCOST
+
+## What the tests found
+
+- The poller's first seed found [a race in the list call](bugs/listing_misses_name_being_deleted.md), which erasure uses too.
+- A resend is compared with the stored rows, and those from the tail had their stamps. So a harmless one was told that its outcome is unknown.
+- A restore knew its own segments by comparing their records, which had gained a stamp.
+- The poller of rows at first sent a request that was always refused, and passed. Its missing counter showed that.
+- Markers were first listed one page after another, [which a drill showed](following-backups.md#the-drill) to be too slow.
 
 ## What is left
 
+- After a node is lost, a poll lists the reminders too, so its cost then follows the namespaces that were written in the last day.
 - A poll reads the notes of every tenant, and each page reads them again.
 - A note that the bucket loses is not noticed. A following backup's daily visit bounds the harm there.
 - On a folder there is no second clock. If the machine's goes back by more than eight seconds, and is forward again by the next poll, that can miss a change.

@@ -49,9 +49,7 @@ impl Workload {
     async fn ask(&self, call: Call) -> Option<Value> {
         match self.client.send(self.client.any_node(), call, None, CALM_PATIENCE).await {
             Attempt::Answered((200, reply)) => Some(reply),
-            Attempt::Answered((400, reply)) if reply.to_string().contains("written_at") => {
-                panic!("a poll was refused: {reply}")
-            }
+            Attempt::Answered((400, reply)) => panic!("a poll was refused: {reply}"),
             _ => None,
         }
     }
@@ -91,11 +89,8 @@ impl Workload {
         new["filters"] = json!(["$written_at", "Gt", format_datetime(mirror.cursor).to_string()]);
         new["rank_by"] = json!(["$written_at", "desc"]);
         // A write may create the namespace without those attributes.
-        let queries = [all, new].map(|mut it| {
-            it["unknown_attributes"] = "null".into();
-            it
-        });
-        let call = Call::post(format!("/v2/namespaces/{name}/query"), json!({"queries": queries}));
+        let queries = json!({"queries": [all, new], "unknown_attributes": "null"});
+        let call = Call::post(format!("/v2/namespaces/{name}/query"), queries);
         let Some(reply) = self.ask(call).await else { return };
         let [all, new] =
             [0, 1].map(|it| reply["results"][it]["rows"].as_array().expect("it has rows"));
