@@ -71,7 +71,9 @@ impl Schema {
     }
 
     pub(super) fn has_newer_types(&self) -> bool {
-        self.attributes.iter().any(|it| it.element == ScalarType::Json || it.source.is_some())
+        self.attributes
+            .iter()
+            .any(|it| it.element == ScalarType::Json || it.source.is_some() || it.packing.is_some())
     }
 }
 
