@@ -32,10 +32,9 @@ The roofline of the lag is the nodes' five seconds between notes, one poll, one 
 |---|---|---|--:|--:|
 | 300; 20 | 25; 34 s | 35; 41 s | 22 s | 42 s |
 | 30,000; 40, markers listed in turn | 29; 37 s | 43; 72 s | **63 s** | 73 s |
-DRILL
 
 The second failed. The guess had been that markers are few. But each namespace that was written in the last day has a reminder among them, and after the kill no catalog was saved for over 30 s. They are now listed 32 pages at a time, which for 60,000 takes under 20 round trips in a unit test.
-On quick buckets, the first backup of the 30,000 had caught up in 85 s, and their restore took 194 s. 60,000 were not tried to the end.
+On quick buckets, the first backup of the 30,000 had caught up in 85 s, and their restore took 194 s. **The drill has not been repeated at that size since the fix,** nor run to its end with 60,000.
 
 ## What is left
 

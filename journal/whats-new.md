@@ -55,7 +55,16 @@ The counted costs, with other changes of the same day beside these:
 
 The last was not traced, and may be another change's. Every other count stayed within its tolerance. The further PUT goes beside the entry's. A busy node makes one in five seconds whatever its rate, which is 0.01% of the headline's PUTs.
 
-A stamp takes about 11 bytes in the log and in a row, and has a column of its own. CPUCOST
+A stamp takes about 11 bytes in the log and in a row, and has a column of its own. To see what that takes, the release before was given one more integer that is equal throughout each batch, which it must also parse.
+With 120,000 rows of 128 dimensions and five attributes, in three alternating runs on a busy machine:
+
+| For each row | Without | With |
+|---|---|---|
+| The node's CPU, µs | 26.5; 30.2; 30.2 | 27.9; 26.9; 29.9 |
+| The indexer's, µs | 11.3; 15.3; 15.7 | 13.7; 11.3; 13.8 |
+| Stored bytes | 717 | 730 |
+
+So it is 2% of the bytes, and its CPU is lost in noise of about 15%. The headline itself was not run.
 
 ## What the tests found
 
