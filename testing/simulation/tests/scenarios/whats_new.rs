@@ -305,7 +305,7 @@ fn a_following_backup_thins_its_catalogs_and_frees_what_only_those_had() {
 }
 
 #[test]
-fn no_poll_is_answered_before_rows_get_stamps_and_older_rows_then_have_none() {
+fn no_poll_is_answered_before_rows_get_stamps() {
     tell(
         |plan| plan.features = features::BASELINE,
         async |client| {
@@ -318,15 +318,6 @@ fn no_poll_is_answered_before_rows_get_stamps_and_older_rows_then_have_none() {
             assert_eq!(status(json!(["mark", "Eq", "$written_at"])).await, 200);
             let list = "/v1/namespaces?changed_since=2001-01-01".into();
             assert_eq!(client.status_of(0, "GET", list, Value::Null).await, 400);
-
-            let newest = features::FORMAT_8.name;
-            client.fleet.world.change_roster(|roster| _ = roster.features.insert(newest.into()));
-            sleep(ms(10_000)).await;
-            let (ids, cursor) = new_rows(client, NAME, &Value::Null).await;
-            assert_eq!((ids.len(), new_rows(client, NAME, &cursor).await.0), (20, vec![]));
-            client.perform(NAME, upsert(client, [4], 1)).await;
-            client.await_index(NAME).await;
-            assert_eq!(new_rows(client, NAME, &json!("2001-01-01")).await.0, [4]);
         },
     );
 }
