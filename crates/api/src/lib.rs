@@ -37,11 +37,17 @@ mod token;
 mod write;
 
 pub use across::{QueryAcross, Selection, parse_query_across, render_error_in};
-pub use copy::{check_undeletion, render_ending, render_poll, render_started};
+pub use copy::{
+    OperationCursor, check_undeletion, parse_operations, render_ending, render_operations,
+    render_poll, render_started,
+};
 pub use explain::render_explanation;
 pub use freshet_model::request::unsupported;
 pub use fusion::Fusion;
-pub use list::{Include, ListRequest, parse_include, parse_list, render_list, render_overviews};
+pub use list::{
+    Include, ListRequest, parse_changed_since, parse_include, parse_list, render_changed,
+    render_list, render_overviews,
+};
 pub use load::render_load;
 pub use metadata::parse_metadata_update;
 pub use model_query::{Examples, ModelQuery, ModelUsage, TextToEmbed};

@@ -226,6 +226,17 @@ pub(crate) enum Message {
     Offer(Offer),
     /// As `Answered`, for several. It needs `format-8`.
     AllAnswered(Vec<BodyId>),
+    /// Answered with the copies in the background that the node knows of.
+    Operations(WantedCopies),
+}
+
+/// Which copies a listing is of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct WantedCopies {
+    pub(crate) tenant: Tenant,
+    pub(crate) destination: Name,
+    pub(crate) after: Option<freshet_api::OperationCursor>,
+    pub(crate) limit: usize,
 }
 
 /// How far a query has come.

@@ -10,7 +10,7 @@ use super::text::{TextField, TokenRequest};
 use crate::operator::Expects;
 use crate::{
     Condition, Document, Error, Field, Filter, Id, Operator, Scalar, ScalarType, Schema, Select,
-    Value, ValueTest, ValueType, Vectors,
+    Value, ValueTest, ValueType, Vectors, WRITTEN_AT,
 };
 
 /// A filter or a condition, not yet bound. Its depth and size are within the limits.
@@ -51,7 +51,35 @@ pub struct SelectRequest {
 }
 
 impl Expression {
+    /// Whether it compares `$written_at`, even in a subquery.
+    pub fn compares_stamps(&self) -> bool {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().any(Self::compares_stamps),
+            Self::Not(part) => part.compares_stamps(),
+            Self::Compare(_, _, Operand::Select(select)) if select.filter.compares_stamps() => true,
+            Self::Compare(name, ..) => name == WRITTEN_AT,
+            Self::Tokens(..) | Self::Pattern(..) => false,
+        }
+    }
+
+    /// A row gets its stamp only as its entry is closed, so a write would take the latest rows' for null.
+    fn check_use_of_stamps(&self, binder: &Binder) -> Result<(), Error> {
+        let (Self::Compare(name, _, operand), Purpose::Write) = (self, binder.purpose) else {
+            return Ok(());
+        };
+        let other = match operand {
+            Operand::Literal(_) => name,
+            Operand::New(other) => other,
+            Operand::Select(select) => &select.name,
+        };
+        if name == WRITTEN_AT || other == WRITTEN_AT {
+            return Err(in_key(WRITTEN_AT, "it is only for queries: query for the ids first"));
+        }
+        Ok(())
+    }
+
     pub(super) fn bind(&self, binder: &Binder) -> Result<Filter, Error> {
+        self.check_use_of_stamps(binder)?;
         let all = |parts: &[Self]| -> Result<_, Error> {
             parts.iter().map(|part| part.bind(binder)).collect()
         };
@@ -114,6 +142,7 @@ impl Expression {
 
     /// Binds it as the condition of a write's rows.
     pub(super) fn bind_condition(&self, binder: &Binder) -> Result<Condition, Error> {
+        self.check_use_of_stamps(binder)?;
         let schema = binder.schema;
         let all = |parts: &[Self]| -> Result<_, Error> {
             parts.iter().map(|part| part.bind_condition(binder)).collect()

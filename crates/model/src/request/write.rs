@@ -107,8 +107,10 @@ impl WriteRequest {
             Some("a `write_condition`".into())
         } else if self.ids().any(is_long) {
             Some(format!("an id of more than {MAX_SHORT_ID_BYTES} bytes"))
+        } else if schema.has_newer_tokenizer() {
+            Some("the tokenizer `kuromoji`, `smartcn` or `nori`".into())
         } else {
-            schema.needs_format_8().then(|| "a sparse vector, a multi-vector, a `json` attribute, or a fraction in an `int`,".into())
+            schema.has_newer_types().then(|| "a sparse vector, a multi-vector, a `json` attribute, or a fraction in an `int`,".into())
         }
     }
 

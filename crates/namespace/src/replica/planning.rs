@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use freshet_governor::{UNCHARGED_REQUEST_BYTES, within};
 use freshet_host::Lane;
-use freshet_model::request::{QueryRequest, put_namespace};
-use freshet_model::{Error, Name, Query};
+use freshet_model::request::{Expression, QueryRequest, put_namespace};
+use freshet_model::{Error, Name, Query, WRITTEN_AT, refuse};
 use freshet_search::{Search, Snapshot};
 
 use crate::context::Context;
@@ -25,6 +25,16 @@ pub(crate) async fn bind(
     request: &QueryRequest,
     snapshot: &Snapshot,
 ) -> Result<Vec<Query>, Error> {
+    let mut filters = request.0.iter().flat_map(|it| &it.filter);
+    if !snapshot.schema().stamps_rows
+        && !context.tracks_changes()
+        && filters.any(Expression::compares_stamps)
+    {
+        // New rows get none either, so a poll would silently find nothing.
+        refuse!(
+            "a filter by `{WRITTEN_AT}` needs the operator to run `freshet features --enable format-8`"
+        );
+    }
     let in_place = || request.bind(snapshot.schema());
     if let Some(bound) = within(BRIEF_PLANNING, UNCHARGED_REQUEST_BYTES, in_place) {
         return bound;

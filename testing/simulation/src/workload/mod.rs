@@ -7,6 +7,7 @@ mod followers;
 mod loads;
 mod operator;
 mod outage;
+mod polls;
 mod probes;
 mod read_only;
 mod recovery;
