@@ -108,7 +108,6 @@ fn service_is_whole_soon_after_a_dip_of_the_limit_and_nobody_is_evicted() {
 }
 
 #[test]
-#[should_panic(expected = "known bug full_restart_under_a_limit")]
 fn service_is_whole_soon_after_every_process_is_killed_under_a_limit() {
     let restart = async |client: &Client, _| {
         client.fleet.addresses().for_each(|it| client.fleet.kill(it));
@@ -116,9 +115,7 @@ fn service_is_whole_soon_after_every_process_is_killed_under_a_limit() {
         client.fleet.addresses().for_each(|it| client.fleet.start(it));
     };
     let times = Vec::from_iter((0..4).map(|seed| recover(seed, false, 4, restart)));
-    let is_within = |limit| times.iter().all(|took| *took < limit);
-    assert!(is_within(ms(25_000)), "the bug has got worse: {times:?}");
-    assert!(is_within(RECOVERY), "known bug full_restart_under_a_limit: it took {times:?}");
+    assert!(times.iter().all(|took| *took < RECOVERY), "it took {times:?}");
 }
 
 #[test]
