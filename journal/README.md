@@ -123,6 +123,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Memory for what saves most, and rows measured where they land](rows-where-they-land.md)
 - [A node's memory when the data does not fit](memory.md)
 - [Cold opens](cold-opens.md)
+- [First requests in two round trips](first-requests.md)
 - [A visit to an idle namespace](idle-visits.md)
 - [Restarts: the reads that end misses go first](restarts.md)
 
@@ -163,6 +164,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Leads about undoing, purges and backups](leads-of-undo-and-backups.md)
 - [Leads about keys, tenants and the audit log](leads-of-keys.md)
 - [Very many namespaces: listing, the limit on open ones, and the census](many-namespaces.md)
+- [Sweeps over very many namespaces](sweeps-at-scale.md)
 - [Alerts that can fire](monitoring.md)
 - [Other stores, and how to tell a safe one](stores.md)
 - [What a start checks of the store](checks-at-start.md)

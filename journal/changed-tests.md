@@ -613,3 +613,12 @@ Another model read these, and ran nothing.
 The planted bugs were hunted again, and the seeds caught all 95. `join-roll-call-under-way` now takes 1,231 seeds, where it took 33.
 
 Nobody else has read one more. `a_running_cluster_notices_two_lost_entries_though_the_floor_has_gone_back` now also runs without sponsors, since their marks hid its planted bug. Its first cases are unchanged.
+
+Nobody else has read these yet.
+
+| Commit | What changed |
+|---|---|
+| kill a test's restore once its upload has been seen | Three tests in `backup_purges.rs` killed it after ten seconds, which some seeds need for its listings alone |
+| expect a round trip less of a write to a new or idle namespace | Two and four, where it was three and five |
+| expect processes near their least rate to keep to the throttle's bounds; expect service to be whole within 20 s | Three expected failures now have to pass, with the same bounds |
+| let a node that starts read the head of a released namespace | Looser: `a_released_namespace_costs_no_request_until_its_purge_is_due` allows two reads of the head for each node that has started, and still nothing else |

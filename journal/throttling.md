@@ -151,3 +151,42 @@ recurs or keeps growing cuts to 0.55. That build has had one run.
 
 **What is missed.** A full restart takes 20-24 s, of which starting and fencing take about 11.
 [Under a limit](bugs/full_restart_under_a_limit.md) it can take longer.
+
+## Runs of refusals
+
+Those tables bear 14-25% of refusals, because a store may refuse that many at random. So a fast process, of which 5% are refused, is never cut. The missing fact is whether the refusals come from a limit at all.
+A store that has run out of turns refuses neighbours, and one that refuses at random does not. [`runs.rs`](../crates/bucket/src/runs.rs) tests for that.
+For 20 s after it has been convinced, a process bears two refusals a second, whatever its rate. The ranges are over three or four seeds.
+
+| Design | 6 at 180: asked over served; largest share over least | That ratio for 16 at 3,000 | Reads a second, with 5% refused at random |
+|---|--:|--:|--:|
+| Before | 1.27-1.28; 3.9-5.4 | 19-20 | 1,984 |
+| Bear less, the longer the last run of successes. One seed | 1.26; 3.4 | 6.2 | 1,715 |
+| That, in a few dozen random settings of 11 constants | 1.13-1.20; 1.6-3.9 | 3-21 | 700-1,976, but most collapse at 10% |
+| Cut whenever the runs convince | 1.24-1.25; 2.5-2.8 | 3.6-7.2 | 1,984 |
+| **That, and then two refusals a second** | 1.18-1.20; 2.2-2.7 | 3.6-7.8 | 1,984 |
+| That, and the fast regrow more slowly | 1.18-1.20; 2.0-3.9 | 3.3-7.3 | not run |
+
+- **Sixteen processes still miss a factor of three.** Their shares fall in the order in which the test polls them: within each millisecond the first always asks first, and is almost never refused. It cannot learn what it is not told.
+  With each in a task of its own the ratio was 2.7-5.1, and 8-12 before. So that is not all of it. Rates on pings remain the likely cure.
+- **The test needs refusals in the order of the requests.** The emulator and the scripted store give that. The simulation's store shuffles arrivals over 200 ms, and there the times of recovery did not change by a millisecond. How a real store behaves is not known. Where it sees no runs, a process behaves as before.
+- **A store that refuses 30% at random** gets 16 reads a second under some seeds, with or without this. The trial above does not always begin.
+
+## After every process is killed
+
+A trace of the slowest seed showed a namespace that was first opened 20.5 s after the restart, when the bucket had been idle for seconds. Its queries come every 6 s, and the earlier ones had been refused by the throttle, which left nothing behind.
+
+| Change | Seconds until service is whole, for four seeds |
+|---|---|
+| None | 17.1, 17.0, 20.5, 18.4 |
+| A refused opening is remembered, and begun when the bucket has room, the busiest first | 16.3 to 18.9 |
+| And openings that wait for evidence keep their reads, list meanwhile, and take the same turns | RESTART |
+
+Before that, such an opening began anew, with three more reads. It then waited for its listing, which has the lowest priority, and was sometimes sent only after the seal.
+
+## A namespace that was still opening after five minutes
+
+[That run](where-time-goes.md#a-change-that-made-it-worse) had overloaded emulators and full backlogs. [The window](../crates/bucket/src/window.rs) of reads aims at a delay of at most 2 s. On a store that takes longer by itself, every read shrank it, down to 2 MiB.
+A node then replayed one entry at a time, for all its namespaces together: four backlogs of 64 entries at 3 s each take 13 minutes, by arithmetic. The target is now at least one and a half times the store's own delay, and they take 36 s.
+
+That is one cause that fits, and the run's logs are gone. Two things remain. A node that is busy with other reads may never measure the store's own delay, since it does so only with the least on its way. And a request in an outage is told "still opening" at once.

@@ -54,7 +54,7 @@ A node whose cores are stolen is always *busy*, so dozens of namespaces asked fo
 Rows then came from the bucket, almost nothing was answered, and with a mean work near zero every further offer passed. Displacing rows from the disk costs far more than any follower gains. The change was taken back.
 
 That load had also collapsed, behind emulators that lost half of their cores. Hundreds of jobs timed out and began again, so the bucket served 2.7 bytes of segments for each that it stored.
-Four of the 24 generators gave up after five minutes, two of them on a namespace that was "still opening". That was not traced. So the caches began this run in a worse state than the first.
+Four of the 24 generators gave up after five minutes, two of them on a namespace that was "still opening". That was not traced, but [one cause](throttling.md#a-namespace-that-was-still-opening-after-five-minutes) has been found since. So the caches began this run in a worse state than the first.
 
 ## After: `81e69cf7`
 This build has [the marks](marks.md), most of [the shorter path](short-path.md) and [the cheaper reads](rows-where-they-land.md), and not that patch.

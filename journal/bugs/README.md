@@ -4,12 +4,11 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 703: 1 open, 1 partly fixed, 32 limit, 655 fixed, 11 withdrawn, 3 refuted.
+There are 703: 0 open, 1 partly fixed, 32 limit, 656 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
-| [full_restart_under_a_limit](full_restart_under_a_limit.md) | partly fixed | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
-| [throttle_misses_its_bounds](throttle_misses_its_bounds.md) | open | lost service | Processes share a bucket's rate limit unequally, and keep badly to a low one |
+| [throttle_misses_its_bounds](throttle_misses_its_bounds.md) | partly fixed | lost service | Processes share a bucket's rate limit unequally, and keep badly to a low one |
 | [bare_json_number_rounded](bare_json_number_rounded.md) | limit | lost data | A bare number in a `json` attribute is rounded to a float |
 | [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | limit | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
 | [lost_last_entry](lost_last_entry.md) | limit | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
@@ -456,6 +455,7 @@ There are 703: 1 open, 1 partly fixed, 32 limit, 655 fixed, 11 withdrawn, 3 refu
 | [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |
 | [foreign_entry_outlives_deletion](foreign_entry_outlives_deletion.md) | fixed | lost service | Another cluster's entry, left over from a deleted namespace, makes its true head look old |
 | [foreign_floor_merged](foreign_floor_merged.md) | fixed | lost service | An owner merged another cluster's floor into its own, and its sound log then looked too short |
+| [full_restart_under_a_limit](full_restart_under_a_limit.md) | fixed | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
 | [further_vectors_read_many_times](further_vectors_read_many_times.md) | fixed | lost service | A cold search of a further vector read its segments many times over |
 | [given_up_openings_never_end](given_up_openings_never_end.md) | fixed | lost service | After an outage, small nodes read logs without end |
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |

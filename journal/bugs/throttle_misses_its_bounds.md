@@ -1,9 +1,9 @@
 # Processes share a bucket's rate limit unequally, and keep badly to a low one
 
-- **Status:** open
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Test:** `sixteen_processes_get_like_shares`, `processes_near_their_least_rate_get_like_shares`, `processes_near_their_least_rate_ask_for_at_most_a_fifth_more_than_is_served` in `crates/bucket/tests/bucket/throttling.rs`
-- **Left:** All three are expected to fail. The tests beside them hold the same cases to looser bounds. The queue in the last row is mended.
+- **Left:** The shares of 16 processes still differ by a factor of six, so `sixteen_processes_get_like_shares` is expected to fail. The other three rows are mended.
 
 ## How it showed
 
@@ -20,3 +20,8 @@
 
 Each process [learns its rate](../throttling.md#the-rate) alone. Refusals come in runs, which cut a slow process far sooner than a fast one.
 [No setting that was tried](../throttling.md#a-second-look-at-the-bounds-that-were-missed) met all the bounds.
+
+## What was done
+
+A process now [tells a limit by its runs of refusals](../throttling.md#runs-of-refusals), and then bears only two a second. Six processes ask for 1.18 times what is served, and get 16 to 43 reads a second.
+Sixteen get 93 to 562. The first of them is hardly ever refused.

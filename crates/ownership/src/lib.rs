@@ -17,7 +17,6 @@ mod cleanup;
 mod controller;
 mod copy;
 mod follower_rpc;
-mod inventory;
 mod namespaces;
 mod overview;
 mod peer;
@@ -26,6 +25,7 @@ mod placement;
 mod registry;
 mod release_request;
 mod revocation;
+mod stocktaking;
 mod transfer;
 
 pub use copy::Background;

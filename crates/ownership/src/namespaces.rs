@@ -30,12 +30,11 @@ use crate::cleanup::ended_digests;
 use crate::cleanup::live_keys;
 use crate::cleanup::sweep::Sweeper;
 use crate::follower_rpc::{self, Following, start_follower};
-use crate::inventory::stocktaking;
 use crate::placement::ReplicaSet;
 use crate::registry::Registry;
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::owned::Owned;
-use crate::{controller, copy, overview, peer_service, revocation};
+use crate::{controller, copy, overview, peer_service, revocation, stocktaking};
 
 /// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;

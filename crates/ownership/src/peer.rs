@@ -68,6 +68,8 @@ pub(crate) enum Message {
     Release(Name),
     /// Keep nothing for this copy, which has been refused.
     ForgetCopy { name: Name, may_claim: bool, copy: CopyId },
+    /// Give the page of markers that follows this key.
+    Markers(Option<String>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +98,8 @@ pub(crate) enum Reply {
     /// The source of a copy is under a key that the store refuses.
     KeyRefused(String),
     Released(Box<SavedHead>),
+    /// Their keys.
+    Markers(Vec<String>),
 }
 
 /// How much an open namespace holds.

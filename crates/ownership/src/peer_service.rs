@@ -54,6 +54,7 @@ async fn reply_to(
         Message::Sizes(names) => {
             return Ok(Reply::Sizes(overview::sizes_here(registry, &names)));
         }
+        Message::Markers(after) => return sweeper.pages.share(after).await.map(Reply::Markers),
         Message::Measure => return larger_node::measure(registry),
         Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,
         Message::Describe { name, may_claim, asker } => {

@@ -5,4 +5,5 @@ mod dead_probes;
 pub(crate) mod dead_pulses;
 pub(crate) mod ended_digests;
 pub(crate) mod live_keys;
+pub(crate) mod marker_pages;
 pub(crate) mod sweep;

@@ -25,7 +25,7 @@ use freshet_model::{Error, Name};
 use freshet_namespace::{Context, Failure, no_longer_owner};
 use freshet_storage::errors::unreachable;
 use freshet_storage::head::Aspect;
-use freshet_storage::list::{PAGE_KEYS, Walk, pages};
+use freshet_storage::list::{Walk, pages};
 use freshet_storage::paths::{self, Marker};
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::watch_period;
@@ -35,6 +35,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
+use crate::cleanup::marker_pages::MarkerPages;
 use crate::peer::{self, Message};
 use crate::registry::Registry;
 use crate::registry::intent::{Creation, Intent};
@@ -69,6 +70,7 @@ const MAX_CONCURRENT_VISITS: usize = 64;
 /// Sweeps the namespaces that fall to this node.
 pub(crate) struct Sweeper {
     registry: Arc<Registry>,
+    pub pages: Arc<MarkerPages>,
     /// When this node first visited each marker. Every sweep drops those that have left the bucket,
     /// which bounds the table. Losing it costs one more visit.
     first_visits: Mutex<BTreeMap<ObjectId, Instant>>,
@@ -90,7 +92,8 @@ struct Found {
 impl Sweeper {
     pub fn new(registry: Arc<Registry>) -> Arc<Self> {
         let (first_visits, hidden, found_hidden) = Default::default();
-        Arc::new(Self { registry, first_visits, hidden, found_hidden })
+        let pages = MarkerPages::new(registry.context.clone());
+        Arc::new(Self { registry, pages, first_visits, hidden, found_hidden })
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -105,7 +108,8 @@ impl Sweeper {
                     }
                 };
                 let (lost_node, found) = (pin!(lost_node), pin!(self.found_hidden.notified()));
-                let _ = host.timeout(settings.collect_within() / 4, select(lost_node, found)).await;
+                let wait = self.pages.time_to_sweep(settings.collect_within() / 4);
+                let _ = host.timeout(wait, select(lost_node, found)).await;
             }
             // The lost node's last requests land or lapse meanwhile, and a burst of changes passes.
             host.sleep(settings.grace.max(MIN_PAUSE)).await;
@@ -139,14 +143,11 @@ impl Sweeper {
     async fn list_namespaces(&self) -> Result<(Vec<(Name, Vec<Marker>)>, bool), Error> {
         let (registry, bucket) = (&self.registry, &self.registry.context.bucket);
         let found = Mutex::new(Found::default());
-        let list = |after: Option<String>| async move {
-            bucket.list(paths::MARKERS, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)
-        };
         let add = |page: Vec<Listed>| {
             self.add(&mut found.lock(), &page);
             ready(Ok(()))
         };
-        MARKERS.run(list, add).await?;
+        MARKERS.run(|after| self.pages.get(after), add).await?;
         let hidden = Vec::from_iter(self.hidden.lock().iter().map(paths::markers_of));
         for folder in hidden {
             pages(bucket, &folder, None, None).try_for_each(add).await?;

@@ -1,7 +1,7 @@
 //! Claiming a head beside the read of it, which saves an opening its first round trip.
 //!
 //! The node guesses what the read will find: the head that it [remembers](super::released_heads), or none, if the
-//! [inventory](crate::inventory) lacks the name. The swap fails if that is wrong, and the opening goes on from the read.
+//! [inventory](crate::registry::inventory) lacks the name. The swap fails if that is wrong, and the opening goes on from the read.
 //!
 //! The swap can also succeed on a head that the bucket has lost or put back. So nothing else is written or served
 //! until the floor has agreed. A head that is left behind has a claim of its own, by which that floor goes on refusing
@@ -9,30 +9,19 @@
 
 use std::sync::Arc;
 
-use freshet_model::{Error, Name};
-use freshet_namespace::{EarlyReceipts, Owner, Replica};
+use freshet_model::Name;
+use freshet_namespace::{EarlyReceipts, Replica};
 use freshet_storage::head::{Aspect, Head, SavedHead};
 use freshet_storage::lineage::current_head::{NameNote, note_first_use};
 use freshet_storage::lineage::floor::Floor;
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture, Shared};
+use futures::future::OptionFuture;
 use tokio::sync::oneshot;
 
-use super::Registry;
 use super::intent::Intent;
-use crate::inventory::Finding;
+use super::{EarlyClaim, Read, Registry};
+use crate::registry::inventory::Finding;
 use crate::transfer::claim::{self, Aids, Decision, Facts, Verdict};
-
-/// An opening's read of the head, with its floor and the note of its name.
-pub(super) type Read<'a> = Shared<BoxFuture<'a, Result<(Option<SavedHead>, NameNote), Error>>>;
-
-pub(super) enum EarlyClaim {
-    /// Nothing was claimed, so the read still holds.
-    NotMade,
-    /// The head may name this node, and has to be read again.
-    Withdrawn,
-    Made(Result<Owner, Error>),
-}
 
 impl Registry {
     pub(super) async fn claim_early(
@@ -54,7 +43,7 @@ impl Registry {
         });
         let is_wrong = is_wrong.shared();
         let verdict = self.judge(name, guess.is_none(), read).boxed().shared();
-        let listing = self.lister.start(name, head, self.released_heads.has(name, head));
+        let listing = self.lister.start(name, head, self.released_heads.has(name, head), None);
         let receipts = intent.needs_receipts.then(|| EarlyReceipts::read(context, name, head));
         let aids = Aids {
             preview: oneshot::channel().0,

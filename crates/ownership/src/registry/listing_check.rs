@@ -5,7 +5,7 @@
 //! and so does the first "not found" for a name.
 //!
 //! A listing can take ten round trips, so requests are normally answered meanwhile. But objects are put back
-//! while the cluster is stopped, so after a start they wait for it, until the [inventory](crate::inventory) has cleared
+//! while the cluster is stopped, so after a start they wait for it, until the [inventory](crate::registry::inventory) has cleared
 //! their name. They never wait for longer than [`MAX_WAIT`], or throttled listings would keep a restarted cluster from serving.
 
 use std::collections::BTreeMap;
@@ -28,7 +28,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::inventory::Inventory;
+use crate::registry::inventory::Inventory;
 use crate::transfer::claim;
 use crate::transfer::listing::{Listed, Listing, only_damage};
 
@@ -88,8 +88,18 @@ impl Lister {
     }
 
     /// Call it just before `head` is claimed. Nobody waits if it `was_ours` when it was released.
-    pub fn start(self: &Arc<Self>, name: &Name, head: &Head, was_ours: bool) -> Listing {
+    /// One that was `begun` since `head` was read is used in place of another.
+    pub fn start(
+        self: &Arc<Self>,
+        name: &Name,
+        head: &Head,
+        was_ours: bool,
+        begun: Option<Listing>,
+    ) -> Listing {
         let wait_until = self.listing_deadline(name, head.owner).filter(|_| !was_ours);
+        if let Some(begun) = begun {
+            return Listing { wait_until, ..begun };
+        }
         let (lister, name, from) = (self.clone(), name.clone(), head.position);
         let list = async move {
             let mut pauses = PAUSES_IN_SECONDS.into_iter().map(Duration::from_secs);

@@ -7,6 +7,7 @@
 mod early_claim;
 pub(crate) mod incoming_copy;
 pub(crate) mod intent;
+pub(crate) mod inventory;
 pub(crate) mod listing_check;
 pub(crate) mod owned;
 pub(crate) mod passed_on;
@@ -40,14 +41,13 @@ use freshet_storage::lineage::current_head::{
 use freshet_storage::list::list_abridged;
 use freshet_storage::position::Position;
 use futures::FutureExt;
-use futures::future::Shared;
+use futures::future::{BoxFuture, Shared};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 
-use crate::inventory::{Finding, Inventory};
 use crate::placement::{Assignment, Entrances, Followed};
-use crate::registry::early_claim::{EarlyClaim, Read};
 use crate::registry::intent::{Creation, Intent};
+use crate::registry::inventory::{Finding, Inventory};
 use crate::registry::listing_check::Lister;
 use crate::registry::owned::Owned;
 use crate::registry::passed_on::PassedOn;
@@ -57,6 +57,7 @@ use crate::registry::successors::Successors;
 use crate::registry::sweep_order::SweepOrder;
 use crate::registry::wanted::Wanted;
 use crate::transfer::claim::{self, Aids, Facts};
+use crate::transfer::listing::Listing;
 use crate::transfer::prepared::Prepared;
 use crate::transfer::unserved::UnservedClaims;
 
@@ -79,6 +80,18 @@ struct Opening {
     intent: Arc<Mutex<Intent>>,
     preview: Arc<Mutex<Option<oneshot::Receiver<Replica>>>>,
     result: Shared<oneshot::Receiver<Opened>>,
+}
+
+/// An opening's read of the head, with its floor and the note of its name.
+type Read<'a> = Shared<BoxFuture<'a, Result<(Option<SavedHead>, NameNote), Error>>>;
+
+/// What came of an [early claim](early_claim).
+enum EarlyClaim {
+    /// Nothing was claimed, so the read still holds.
+    NotMade,
+    /// The head may name this node, and has to be read again.
+    Withdrawn,
+    Made(Result<Owner, Error>),
 }
 
 /// What a handover brings.
@@ -320,7 +333,9 @@ impl Registry {
         }
         // The openings that have begun must end first.
         let admitted = self.context.bucket.admit(Priority::Replay);
-        admitted.inspect_err(|_| self.open_later(name, intent)).map_err(unreachable)?;
+        admitted
+            .inspect_err(|_| self.wanted.open_later(&self.context, name, intent))
+            .map_err(unreachable)?;
         let (sender, receiver) = oneshot::channel();
         let (show, preview) = oneshot::channel();
         let (intent, preview) =
@@ -336,6 +351,18 @@ impl Registry {
             sender,
         ));
         Ok((Held::Opening(opening), true))
+    }
+
+    /// Begins the openings that have been put off after a loss, each in its turn.
+    pub async fn open_wanted(self: Arc<Self>) {
+        let open = |name: &Name| {
+            let view = self.context.cluster.view();
+            let is_ours = view.preferred(name).is_some_and(|it| Some(it.incarnation) == view.me);
+            if is_ours && !self.holds(name) && !self.is_stopping() {
+                drop(self.find_or_start(name, &Intent::existing(true)));
+            }
+        };
+        self.wanted.give_turns(&self.context, open).await;
     }
 
     /// Opens the namespace, and keeps its place until ownership ends.
@@ -437,16 +464,17 @@ impl Registry {
         let claim = claim::decide(facts).into_claim(name)?;
         self.inventory.note(name, Finding::Used);
         // Before the swap, which forgets that owner, and before any of its log is read.
-        if let Some((owner, Standing::Evicted)) = facts.owner {
-            self.fence(name, head, owner, joint_intent).await?;
-        }
+        let begun = match facts.owner {
+            Some((owner, Standing::Evicted)) => self.fence(name, head, owner, joint_intent).await?,
+            _ => None,
+        };
         let lacks_floor = head.name.is_some() && head.stored.is_none();
         if lacks_floor {
             let listed = Box::pin(list_abridged(&context.bucket, name)).await?.listed;
             Box::pin(self.lister.check_unclaimed(name, head, &listed)).await?;
         }
         let is_checked = lacks_floor || is_listed && found.is_none();
-        let listing = (!is_checked).then(|| self.lister.start(name, head, was_ours));
+        let listing = (!is_checked).then(|| self.lister.start(name, head, was_ours, begun));
         if head.failed_opens.is_none() && head.owner.is_none() {
             self.passed_on.forget(name);
         }
@@ -479,19 +507,25 @@ impl Registry {
     }
 
     /// If `owner` cannot be fenced, a follower stands in for it, and answers what probes allow.
+    /// Gives the claim's listing, if there was time to begin that.
     async fn fence(
         self: &Arc<Self>,
         name: &Name,
         head: &Head,
         owner: Incarnation,
-        intent: &Mutex<Intent>,
-    ) -> Result<(), Failure> {
+        intent: &Arc<Mutex<Intent>>,
+    ) -> Result<Option<Listing>, Failure> {
         let (context, purpose) = (&self.context, intent.lock().purpose);
-        let fenced = Box::pin(context.cluster.fence(owner)).await;
-        // The openings that waited together begin anew, so that a bucket which throttles can admit them in turn.
-        if fenced.is_err() && Box::pin(context.cluster.await_evidence(owner)).await {
-            self.open_later(name, &intent.lock());
-            return Err(unavailable("the namespace's last owner has only just been fenced").into());
+        let (mut fenced, mut listing) = (Box::pin(context.cluster.fence(owner)).await, None);
+        if fenced.is_err() {
+            let mut evidence = Box::pin(context.cluster.await_evidence(owner));
+            let at_once = (&mut evidence).now_or_never();
+            // The bucket has little else to do until the evidence counts.
+            listing = at_once.is_none().then(|| self.lister.start(name, head, false, None));
+            if at_once == Some(true) || at_once.is_none() && evidence.await {
+                self.wanted.await_turn(context, name, intent).await;
+                fenced = Box::pin(context.cluster.fence(owner)).await;
+            }
         }
         if fenced.is_err() && purpose != Purpose::Write {
             if self.follower(name).is_none() {
@@ -501,7 +535,7 @@ impl Registry {
             let start = || Follower::start(replica(), owner, &self.followers);
             self.followed.write().stand_in_for(name, owner, context.host.now(), start);
         }
-        fenced.map_err(|unfenced| match unfenced.is_overdue {
+        fenced.map(|_| listing).map_err(|unfenced| match unfenced.is_overdue {
             true => Failure::Lasting(unavailable(unfenced)),
             false => unavailable(unfenced).into(),
         })

@@ -1,7 +1,8 @@
-//! The namespaces that were asked for after a loss of nodes, and could not be opened then.
+//! The order in which a node opens the namespaces that are asked for after a loss of nodes: the busiest first.
 //!
-//! Their requests have been refused, so they would stay closed until the next, which would then have to wait in its
-//! turn. Instead they are opened as soon as the bucket has room, the one that was asked for most often first.
+//! Some openings have waited together for evidence of their last owner's end. Others could not begin, because the bucket
+//! throttles. Those would stay closed until their next request, which would then have to wait in its turn. Both kinds
+//! wait here, and go on as the bucket has room.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,10 +12,10 @@ use std::time::Duration;
 use freshet_bucket::queue::Priority;
 use freshet_host::{Instant, Share};
 use freshet_model::Name;
+use freshet_namespace::Context;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
-use super::Registry;
 use super::intent::Intent;
 
 /// At other times a refused request is more likely a single one, and the store is better spared.
@@ -22,8 +23,10 @@ const AFTER_LOSS: Duration = Duration::from_secs(120);
 /// A namespace that nobody has asked for in this time is left alone.
 const WANTED_FOR: Duration = Duration::from_secs(30);
 const MAX_WANTED: usize = 4096;
-/// A store that throttles shows it before more than a few dozen openings have begun.
-const PACE: Duration = Duration::from_millis(25);
+/// One opening goes on at each step. While the store does not throttle, that number doubles every so many steps, which
+/// gives it time to object. So thousands are through within three seconds.
+const STEP: Duration = Duration::from_millis(25);
+const STEPS_TO_DOUBLE: usize = 10;
 
 #[derive(Default)]
 pub(crate) struct Wanted {
@@ -32,10 +35,13 @@ pub(crate) struct Wanted {
 }
 
 struct Demand {
-    requests: u32,
+    /// It counts the requests.
+    intent: Arc<Mutex<Intent>>,
     latest: Instant,
     /// That of the first request.
     share: Share,
+    /// An opening that has begun goes on once this is dropped.
+    turn: Option<oneshot::Sender<()>>,
 }
 
 impl Wanted {
@@ -43,60 +49,73 @@ impl Wanted {
         self.demands.lock().is_empty()
     }
 
-    fn note(&self, name: &Name, requests: u32, now: Instant) {
+    fn note_refusal(&self, name: &Name, now: Instant) {
+        if let Some(demand) = self.demands.lock().get_mut(name) {
+            demand.latest = now;
+            return demand.intent.lock().join(&Intent::default());
+        }
+        self.add(name, Arc::default(), None, now);
+    }
+
+    fn add(
+        &self,
+        name: &Name,
+        intent: Arc<Mutex<Intent>>,
+        turn: Option<oneshot::Sender<()>>,
+        latest: Instant,
+    ) {
         let mut demands = self.demands.lock();
-        if demands.len() < MAX_WANTED || demands.contains_key(name) {
-            let first = || Demand { requests: 0, latest: now, share: Share::current() };
-            let demand = demands.entry(name.clone()).or_insert_with(first);
-            (demand.requests, demand.latest) = (demand.requests.saturating_add(requests), now);
+        if demands.len() < MAX_WANTED {
+            demands.insert(name.clone(), Demand { intent, latest, share: Share::current(), turn });
             self.grown.notify_one();
         }
     }
 
-    /// Of equals, the one that has waited longest.
-    fn take_busiest(&self, now: Instant) -> Option<(Name, Share)> {
+    /// Of equals, those that have waited longest come first.
+    fn take_busiest(&self, count: usize, now: Instant) -> Vec<(Name, Demand)> {
         let mut demands = self.demands.lock();
-        demands.retain(|_, demand| now < demand.latest + WANTED_FOR);
-        let busiest = demands.iter().max_by_key(|(_, it)| (it.requests, Reverse(it.latest)))?;
-        let name = busiest.0.clone();
-        demands.remove_entry(&name).map(|(name, demand)| (name, demand.share))
+        demands.retain(|_, it| it.turn.is_some() || now < it.latest + WANTED_FOR);
+        let ranked =
+            demands.iter().map(|(name, it)| (Reverse(it.intent.lock().joined), it.latest, name));
+        let mut ranked = Vec::from_iter(ranked);
+        ranked.sort_unstable();
+        let names = Vec::from_iter(ranked.into_iter().take(count).map(|it| Name::clone(it.2)));
+        names.iter().filter_map(|name| demands.remove_entry(name)).collect()
     }
-}
 
-impl Registry {
-    /// The requests that had this `intent` are being refused, for a reason that will soon have passed.
-    pub(super) fn open_later(&self, name: &Name, intent: &Intent) {
-        let (now, view) = (self.context.host.now(), self.context.cluster.view());
+    /// A request with this `intent` is being refused, because the bucket throttles.
+    pub fn open_later(&self, context: &Context, name: &Name, intent: &Intent) {
+        let (now, view) = (context.host.now(), context.cluster.view());
         let last_loss = view.lost_nodes.last().map(|(_, seen)| *seen);
-        let last_loss = last_loss.or(view.roster.has_lost_nodes.then_some(self.context.started));
-        if intent.may_claim
-            && !intent.has_traces
-            && last_loss.is_some_and(|it| now < it + AFTER_LOSS)
-        {
-            self.wanted.note(name, intent.joined.saturating_add(1), now);
+        let last_loss = last_loss.or(view.roster.has_lost_nodes.then_some(context.started));
+        let follows_loss = last_loss.is_some_and(|it| now < it + AFTER_LOSS);
+        if intent.may_claim && !intent.has_traces && follows_loss {
+            self.note_refusal(name, now);
         }
     }
 
-    pub async fn open_wanted(self: Arc<Self>) {
-        let context = &self.context;
+    /// For an opening that has begun.
+    pub async fn await_turn(&self, context: &Context, name: &Name, intent: &Arc<Mutex<Intent>>) {
+        let (turn, taken) = oneshot::channel();
+        self.add(name, intent.clone(), Some(turn), context.host.now());
+        let _ = context.host.timeout(WANTED_FOR, taken).await;
+    }
+
+    /// Calls `open` for each namespace whose turn has come, for ever.
+    pub async fn give_turns(&self, context: &Context, open: impl Fn(&Name)) {
+        let (Context { host, bucket, .. }, mut calm_steps) = (context, 0);
         loop {
-            if self.wanted.is_empty() {
-                self.wanted.grown.notified().await;
+            if self.is_empty() {
+                calm_steps = 0;
+                self.grown.notified().await;
             }
-            context.host.sleep(PACE).await;
-            if context.bucket.would_admit(Priority::Replay) {
-                self.open_busiest().await;
-            }
-        }
-    }
-
-    async fn open_busiest(self: &Arc<Self>) {
-        let view = self.context.cluster.view();
-        while let Some((name, share)) = self.wanted.take_busiest(self.context.host.now()) {
-            let is_ours = view.preferred(&name).is_some_and(|it| Some(it.incarnation) == view.me);
-            if is_ours && !self.holds(&name) && !self.is_stopping() {
-                let start = async { drop(self.find_or_start(&name, &Intent::existing(true))) };
-                return share.scope(start).await;
+            host.sleep(STEP).await;
+            calm_steps = if bucket.is_throttled() { 0 } else { calm_steps + 1 };
+            if bucket.would_admit(Priority::Replay) {
+                let count = 1 << (calm_steps / STEPS_TO_DOUBLE).min(MAX_WANTED.ilog2() as usize);
+                for (name, demand) in self.take_busiest(count, host.now()) {
+                    demand.share.scope(async { open(&name) }).await;
+                }
             }
         }
     }
@@ -109,10 +128,10 @@ mod tests {
     #[test]
     fn the_busiest_goes_first_and_one_that_nobody_wants_any_more_is_dropped() {
         let (wanted, at) = (Wanted::default(), |it| Instant::after_boot(Duration::from_secs(it)));
-        for (name, requests, second) in [("old", 9, 0), ("a", 2, 20), ("b", 2, 21), ("b", 1, 22)] {
-            wanted.note(&Name::new(name).unwrap(), requests, at(second));
+        for (name, requests, second) in [("old", 9, 0), ("a", 2, 20), ("b", 3, 21), ("c", 2, 22)] {
+            (0..requests).for_each(|_| wanted.note_refusal(&Name::new(name).unwrap(), at(second)));
         }
-        let order = std::iter::from_fn(|| wanted.take_busiest(at(40)));
-        assert_eq!(Vec::from_iter(order.map(|(name, _)| name.to_string())), ["b", "a"]);
+        let order = wanted.take_busiest(9, at(40)).into_iter().map(|(name, _)| name.to_string());
+        assert_eq!(Vec::from_iter(order), ["b", "a", "c"]);
     }
 }

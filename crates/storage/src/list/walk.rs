@@ -6,7 +6,7 @@
 use freshet_bucket::Listed;
 use freshet_model::{Error, Name};
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::FuturesOrdered;
 
 use super::cuts::cuts_after;
 use super::pages::PAGE_KEYS;
@@ -36,7 +36,8 @@ struct Span {
 }
 
 impl Walk {
-    /// Has `visit` see every key once. `list` gives the page of the folder that follows a key.
+    /// Has `visit` see every key once. `list` gives the page of the folder that follows a key. Which pages it is
+    /// asked for depends on those that it has given, and not on their timing.
     pub async fn run<Listing, Visit>(
         self,
         list: impl Fn(Option<String>) -> Listing,
@@ -52,7 +53,7 @@ impl Walk {
             let rest = self.advance(span, &mut page)?;
             visit(page).await.map(|()| rest)
         };
-        let mut steps = FuturesUnordered::from_iter([step(Span::default())]);
+        let mut steps = FuturesOrdered::from_iter([step(Span::default())]);
         let mut cuts_allowed = FIRST_CUTS;
         while let Some(stepped) = steps.next().await {
             let Some((mut span, cuts)) = stepped? else { continue };
@@ -63,9 +64,9 @@ impl Walk {
                 let cut = cuts[(2 * index + 1) * cuts.len() / (2 * count)].clone();
                 let (until, earlier) = (span.until.replace(cut.clone()), span.earlier.clone());
                 let rest = Span { after: Some(cut), until, earlier };
-                steps.push(step(std::mem::replace(&mut span, rest)));
+                steps.push_back(step(std::mem::replace(&mut span, rest)));
             }
-            steps.push(step(span));
+            steps.push_back(step(span));
         }
         Ok(())
     }

@@ -1,6 +1,10 @@
 //! Background work for more namespaces than a node has places for, or than one page of a listing shows.
 
+use freshet_model::Name;
 use freshet_storage::head::Head;
+use freshet_storage::paths::Marker;
+use freshet_storage::position::Epoch;
+use freshet_storage::retention::purging;
 use futures::{StreamExt, stream};
 
 use super::*;
@@ -66,6 +70,38 @@ fn one_node_sweeps_dozens_of_abandoned_namespaces_a_second() {
         let rate = claims.len() as f64 / took.as_secs_f64();
         println!("{} namespaces with {marked} markers were visited in {took:?}", claims.len());
         assert!(claims.len() > COUNT * 9 / 10 && rate > 25.0, "{rate}");
+    });
+    told.unwrap();
+}
+
+#[test]
+fn nodes_divide_the_listing_of_many_markers_and_each_still_finds_its_own() {
+    const PAGES: usize = 30;
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        plan.nodes = 8;
+        let (client, storage) = (&Client::new(Fleet::launch(&world, plan)), &world.storage);
+        client.fleet.settle().await;
+        let plant = |number, due| {
+            let marker = Marker { id: Epoch(0).object_id(0), due: Some(due) };
+            let key = marker.key(&Name::new(&name(number)).unwrap());
+            storage.overwrite_one(&key, Some(bytes::Bytes::new()));
+            key
+        };
+        let now = client.fleet.computer(0).unwrap().host().wall_time();
+        let later = now + purging::wait_ms(Plan::default().settings.purge_within);
+        (0..PAGES * 1_000).for_each(|number| drop(plant(number, later)));
+        let due = Vec::from_iter((0..PAGES).map(|page| plant(page * 1_000 + 7, now)));
+        storage.take_requests();
+        client.fleet.kill(7);
+        sleep(ms(90_000)).await;
+        let mut listings = storage.take_requests();
+        listings.retain(|it| it.verb == Verb::List && it.key == "chores/");
+        let by_node =
+            Vec::from_iter((0..7).map(|it| listings.iter().filter(|one| one.from == it).count()));
+        println!("pages listed by each node: {by_node:?}");
+        assert!(listings.len() < 3 * PAGES && by_node.iter().all(|pages| *pages < PAGES));
+        assert!(due.iter().all(|key| storage.read(key).is_none()));
     });
     told.unwrap();
 }

@@ -1,4 +1,4 @@
-//! Fills the [inventory](super) when the node starts, and again when it has inherited names for good.
+//! Fills the [inventory](crate::registry::inventory) when the node starts, and again when it has inherited names for good.
 //!
 //! It lists the heads, and remembers those of its own idle namespaces. After a full stop it also lists all objects,
 //! a thousand to a request, and holds its own namespaces' against their heads. It reports nothing and writes nothing:
@@ -25,9 +25,9 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::Finding;
 use crate::registry::Registry;
 use crate::registry::intent::Intent;
+use crate::registry::inventory::Finding;
 
 const HEADS: Walk = Walk { folder: paths::HEADS, width: 4, keeps_namespaces_whole: false };
 const FOLDERS: Walk = Walk { folder: paths::NAMESPACES, width: 16, keeps_namespaces_whole: true };

@@ -1,9 +1,7 @@
 //! What this node has learnt, before anybody asked, of the namespaces that placement gives it. No I/O.
 //!
 //! A first request would otherwise have to read a head before it could do anything else, and after a full stop wait
-//! for a listing too. So each node [takes stock](stocktaking) in the background. What it lacks here only costs that time.
-
-pub(crate) mod stocktaking;
+//! for a listing too. So each node [takes stock](crate::stocktaking) in the background. What it lacks here only costs that time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -44,7 +42,7 @@ struct Stock {
 
 impl Inventory {
     /// Begins anew with the names that `view` gives this node, if it is a member.
-    fn begin(&self, view: Arc<View>) {
+    pub fn begin(&self, view: Arc<View>) {
         let mut stock = self.0.lock();
         let me = view.me.and_then(|me| view.member(me)).map(|me| me.name.clone());
         (stock.share, stock.has_every_head, stock.has_every_folder) =
@@ -53,7 +51,7 @@ impl Inventory {
 
     /// Whether `view` gives this node no name that did not count. If so, those that it gives to others stop counting,
     /// since this node will not hear of their creation.
-    fn narrow_to(&self, view: Arc<View>) -> bool {
+    pub fn narrow_to(&self, view: Arc<View>) -> bool {
         let Some((known, _)) = &mut self.0.lock().share else { return false };
         let is_narrower = weights(known).is_subset(&weights(&view));
         if is_narrower {
@@ -62,12 +60,12 @@ impl Inventory {
         is_narrower
     }
 
-    fn finish(&self, has_listed_folders: bool) {
+    pub fn finish(&self, has_listed_folders: bool) {
         let mut stock = self.0.lock();
         (stock.has_every_head, stock.has_every_folder) = (true, has_listed_folders);
     }
 
-    fn counts(&self, name: &Name) -> bool {
+    pub fn counts(&self, name: &Name) -> bool {
         self.0.lock().counts(name)
     }
 
