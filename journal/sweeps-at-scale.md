@@ -12,7 +12,7 @@ All on simulated time, in `many_chores.rs`. None has run on real processes, or w
 |---|--:|--:|
 | The last quarter of a full node's places fold at once: tails left, of 900 created in a minute on 400 places | not run | 0 |
 | A sweep's width follows its length: namespaces a second, on one node just after a full stop | 2.5, by arithmetic | 47 |
-| Nodes divide the pages of markers: listings for 30 pages on seven nodes | 210, by arithmetic | PAGES |
+| Nodes divide the pages of markers: listings for 30 pages on seven nodes | 210, by arithmetic | 55, and at most 11 by one node |
 
 - **The tails stayed because of [the budget for small folds](late-folds.md),** which allows one a second. Nothing told the publisher that a release was near, unless the namespace had been idle for 15 minutes.
   Holding namespaces back at the limit would slow the openings that wait for their places, so the folds begin earlier instead. A node that is stopped still leaves its tails.

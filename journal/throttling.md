@@ -180,7 +180,7 @@ A trace of the slowest seed showed a namespace that was first opened 20.5 s afte
 |---|---|
 | None | 17.1, 17.0, 20.5, 18.4 |
 | A refused opening is remembered, and begun when the bucket has room, the busiest first | 16.3 to 18.9 |
-| And openings that wait for evidence keep their reads, list meanwhile, and take the same turns | RESTART |
+| And openings that wait for evidence keep their reads, list meanwhile, and take the same turns | 18.6, 15.0, 14.4, 17.8 |
 
 Before that, such an opening began anew, with three more reads. It then waited for its listing, which has the lowest priority, and was sometimes sent only after the seal.
 
