@@ -18,7 +18,6 @@ mod cleanup;
 mod controller;
 mod copy;
 mod follower_rpc;
-mod inventory;
 mod load;
 mod namespaces;
 mod overview;
@@ -28,6 +27,7 @@ mod placement;
 mod registry;
 mod release_request;
 mod revocation;
+mod stocktaking;
 mod transfer;
 
 pub use copy::Background;

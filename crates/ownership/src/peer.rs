@@ -71,6 +71,8 @@ pub(crate) enum Message {
     ForgetCopy { name: Name, may_claim: bool, copy: CopyId },
     /// Say which of your changes may be in no note yet.
     Changes,
+    /// Give the page of markers that follows this key.
+    Markers(Option<String>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,6 +102,8 @@ pub(crate) enum Reply {
     KeyRefused(String),
     Released(Box<SavedHead>),
     Changes(Unstored),
+    /// Their keys.
+    Markers(Vec<String>),
 }
 
 /// How much an open namespace holds.
