@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_busy_node_warms_one_large_follower_at_a_time` in `crates/ownership/src/placement/followed.rs`
+- **Test:** `a_busy_node_warms_one_large_follower_at_a_time` in `crates/ownership/src/placement/room.rs`
 
 ## How it showed
 

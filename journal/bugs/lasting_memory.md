@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `open_namespaces_are_released_before_they_fill_the_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`; `a_follower_whose_tail_does_not_fit_is_declined_unless_a_move_needs_it` in `crates/ownership/src/placement/followed.rs`
+- **Test:** `open_namespaces_are_released_before_they_fill_the_node` in `crates/freshet/tests/cluster/greedy/lasting.rs`; `a_follower_whose_tail_does_not_fit_is_declined_unless_a_move_needs_it` in `crates/ownership/src/placement/room.rs`
 
 ## How it showed
 

@@ -14,7 +14,7 @@ use futures::future::{join, join_all, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, DiskActivity};
 use crate::entry::Entry;
 use crate::fetched::FetchError;
 use crate::holdings::OnDisk;
@@ -22,7 +22,7 @@ use crate::keeper::{Keeper, Occasion, start_fills};
 use crate::namespace::NamespaceCache;
 use crate::part::FileName;
 use crate::plan::{Heat, Level};
-use crate::report::Load;
+use crate::report::{Load, OwnLoad};
 use crate::tiers::Tiers;
 use crate::usage;
 
@@ -54,7 +54,7 @@ struct Shared {
     /// Those that are open here or have something cached. Others are removed at each pass.
     entries: RwLock<BTreeMap<Name, Arc<Entry>>>,
     is_disk_known: AtomicBool,
-    load: Mutex<Load>,
+    load: Mutex<(Load, OwnLoad)>,
     /// Those who wait for the next pass to end.
     waiting: Mutex<Vec<oneshot::Sender<()>>>,
     wake: Arc<Notify>,
@@ -178,7 +178,24 @@ impl Cache {
 
     /// How much is asked of each tier, as of the last pass.
     pub fn load(&self) -> Load {
-        *self.0.load.lock()
+        self.0.load.lock().0
+    }
+
+    /// How much of that is for the namespaces that this node does not merely follow.
+    pub fn own_load(&self) -> OwnLoad {
+        self.0.load.lock().1
+    }
+
+    /// What the disk has done since this was last called.
+    pub fn take_disk_activity(&self) -> DiskActivity {
+        self.0.tiers.disk.take_activity()
+    }
+
+    /// How much of a namespace is in the tier that has more of it.
+    pub fn cached_bytes(&self, name: &Name) -> u64 {
+        let entry = self.0.entries.read().get(name).cloned();
+        let residency = entry.map(|entry| entry.holdings().residency());
+        residency.map_or(0, |it| it.disk_bytes.max(it.memory_bytes))
     }
 
     /// Brings the keeper's next pass forward, and waits for its end.

@@ -14,7 +14,7 @@ use freshet_host::{Backoff, Host, Instant};
 use metrics::counter;
 use parking_lot::Mutex;
 
-use crate::part::{FileName, whole_pages};
+use crate::part::{FileName, length, whole_pages};
 use crate::read::{Accepted, Read};
 use crate::space::{Reservation, Space};
 
@@ -28,6 +28,8 @@ const AVERAGED_WAITS: u64 = 8;
 const READ_BACK_OFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 /// After a failed write the back-off doubles, since each attempt costs a download.
 const WRITE_BACK_OFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(300));
+/// Moving so many bytes costs a drive about as much as one small read.
+const BYTES_PER_READ: u64 = 32 << 10;
 
 /// A place for files that are written once. It may lose, mix up or damage any of them, or hang.
 #[async_trait]
@@ -74,6 +76,24 @@ pub(crate) struct DiskTier {
     waiting: AtomicUsize,
     /// How long they have lately taken. Concurrent threads may lose a sample.
     wait_micros: AtomicU64,
+    activity: Mutex<DiskActivity>,
+}
+
+/// What a disk has done since it was last asked.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskActivity {
+    /// The batches of reads that have ended.
+    pub batches: u64,
+    /// Their waits, added up.
+    pub waited: Duration,
+    /// Their reads, with large reads and writes counted as several.
+    pub work: u64,
+    /// It is not being read at present, since it has stalled or failed.
+    pub has_failed: bool,
+}
+
+fn work_of(reads: &[Read]) -> u64 {
+    reads.iter().map(|read| 1 + length(&read.range) / BYTES_PER_READ).sum()
 }
 
 struct Health {
@@ -112,6 +132,7 @@ impl DiskTier {
             health: Mutex::new(health),
             waiting: AtomicUsize::new(0),
             wait_micros: AtomicU64::new(0),
+            activity: Mutex::default(),
         }
     }
 
@@ -151,9 +172,12 @@ impl DiskTier {
     /// As [`Disk::read`], but `None` if the disk as a whole gave no answer.
     pub(crate) async fn read(&self, reads: Vec<Read>) -> Option<Vec<Option<Accepted>>> {
         let disk = self.disk.as_ref().filter(|_| self.is_readable())?;
-        let count = reads.len();
+        let (count, work, began) = (reads.len(), work_of(&reads), self.host.now());
         match self.host.timeout(MAX_READ_TIME, disk.read(reads)).await {
-            Ok(Ok(found)) if found.len() == count => Some(found),
+            Ok(Ok(found)) if found.len() == count => {
+                self.note_batch(work, self.host.now() - began);
+                Some(found)
+            }
             _ => {
                 counter!("freshet_cache_disk_failures_total", "operation" => "read").increment(1);
                 self.health.lock().note_failed_read(self.host.now());
@@ -168,6 +192,18 @@ impl DiskTier {
 
     pub(crate) fn is_prompt(&self) -> bool {
         Duration::from_micros(self.wait_micros.load(Ordering::Relaxed)) < PROMPT_WAIT
+    }
+
+    pub(crate) fn take_activity(&self) -> DiskActivity {
+        let has_failed = !self.is_readable();
+        DiskActivity { has_failed, ..std::mem::take(&mut *self.activity.lock()) }
+    }
+
+    fn note_batch(&self, work: u64, wait: Duration) {
+        let mut activity = self.activity.lock();
+        activity.batches += 1;
+        activity.waited += wait;
+        activity.work += work;
     }
 
     fn note_wait(&self, wait: Duration) {
@@ -192,7 +228,8 @@ impl DiskTier {
         if found.is_some() || wait > PROMPT_WAIT {
             self.note_wait(wait);
         }
-        found.filter(|found| found.len() == reads.len())
+        let found = found.filter(|found| found.len() == reads.len());
+        found.inspect(|_| self.note_batch(work_of(reads), wait))
     }
 
     pub(crate) async fn create(&self, file: &FileName) -> Option<Box<dyn NewFile>> {
@@ -206,6 +243,7 @@ impl DiskTier {
         bytes: Bytes,
     ) -> Option<Box<dyn NewFile>> {
         counter!("freshet_cache_disk_written_bytes_total").increment(bytes.len() as u64);
+        self.activity.lock().work += bytes.len() as u64 / BYTES_PER_READ;
         self.write(file.append(bytes)).await.map(|()| file)
     }
 

@@ -41,6 +41,8 @@ pub(crate) struct Holdings {
     pub heat: Heat,
     /// Set while it is kept for another node's sake.
     pub standby: Option<Standby>,
+    /// What follows it here, if anything still does.
+    pub follower: Option<Holder>,
     /// When its list of segments was last known to be right. `None` if it comes from an old disk.
     pub confirmed_at: Option<Instant>,
 }
@@ -138,6 +140,10 @@ impl Holdings {
     /// Whether this process has the namespace open in any way.
     pub(crate) fn is_held(&self) -> bool {
         self.segments.values().any(CachedSegment::is_held)
+    }
+
+    pub(crate) fn is_followed(&self) -> bool {
+        self.follower.as_ref().is_some_and(|it| it.strong_count() > 0)
     }
 
     /// Whether there is nothing to remember of the namespace.

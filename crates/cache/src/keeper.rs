@@ -17,7 +17,7 @@ use crate::fill::{self, Fill};
 use crate::holdings::{CachedPart, CachedSegment, Filling, Holdings, InMemory};
 use crate::part::Part;
 use crate::plan::{Candidate, Heat, Level, Place, Rent, allot, usable_bytes};
-use crate::report::{Load, State, TierLoad};
+use crate::report::{Load, OwnLoad, State, TierLoad};
 use crate::space::Space;
 use crate::standby::Standby;
 use crate::tiers::Tiers;
@@ -63,7 +63,7 @@ impl Keeper {
     }
 
     /// One pass over all the entries. The disk is planned only once its old files are known.
-    pub(crate) fn pass(&mut self, entries: &[Arc<Entry>], is_disk_known: bool) -> Load {
+    pub(crate) fn pass(&mut self, entries: &[Arc<Entry>], is_disk_known: bool) -> (Load, OwnLoad) {
         let (tiers, now) = (&*self.tiers, self.tiers.host.now());
         let decay = Heat::decay(now - std::mem::replace(&mut self.last_pass, now));
         let mut for_new_segments = Vec::new();
@@ -78,6 +78,7 @@ impl Keeper {
 
         let mut states = BTreeMap::from(State::ALL.map(|state| (state, 0_u32)));
         let mut load = idle_load(tiers);
+        let mut own = OwnLoad { load, largest_bytes: 0 };
         let (mut standby_bytes, mut wanted_standby_bytes) = (0, 0);
         for (index, entry) in entries.iter().enumerate() {
             let mut holdings = entry.holdings_mut();
@@ -99,6 +100,10 @@ impl Keeper {
                 if residency.is_in_use() {
                     load.add(&residency);
                 }
+                if residency.is_in_use() && !holdings.is_followed() {
+                    own.load.add(&residency);
+                    own.largest_bytes = own.largest_bytes.max(residency.bytes());
+                }
             }
         }
         tiers.memory.free_retired();
@@ -113,7 +118,7 @@ impl Keeper {
         gauge!("freshet_cache_standby_bytes").set(standby_bytes as f64);
         gauge!("freshet_cache_standby_demand_bytes").set(wanted_standby_bytes as f64);
         report(tiers, load, &states);
-        load
+        (load, own)
     }
 }
 

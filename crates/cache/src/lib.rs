@@ -40,7 +40,7 @@ mod view;
 mod whereabouts;
 
 pub use cache::Cache;
-pub use disk::{Disk, NewFile};
+pub use disk::{Disk, DiskActivity, NewFile};
 pub use fetched::{FetchError, Fetched};
 pub use holdings::Holder;
 pub use line::Line;
@@ -48,6 +48,6 @@ pub use local::{IoMode, LocalDisk};
 pub use namespace::NamespaceCache;
 pub use part::{FileName, Part, SegmentRef};
 pub use read::{Accepted, Read};
-pub use report::{Load, Residency, State, TierLoad};
+pub use report::{Load, OwnLoad, Residency, State, TierLoad};
 pub use standby::STANDBY_KEPT_FOR;
 pub use whereabouts::Whereabouts;

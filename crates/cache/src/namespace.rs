@@ -47,6 +47,24 @@ impl NamespaceCache {
         }
     }
 
+    /// Counts queries that were refused in the same way. It takes a lock, so it is for many at a time.
+    pub fn note_refusals(&self, count: u64) {
+        if count > 0 {
+            self.0.holdings_mut().note_uses(count, 0);
+        }
+    }
+
+    /// Leaves the namespace out of the node's [own load](crate::Cache::own_load) while `follower` lives.
+    pub fn count_as_followed(&self, follower: Holder) {
+        self.0.holdings_mut().follower = Some(follower);
+    }
+
+    /// Ranks the namespace as idle, so that any other may have its room.
+    pub fn give_way(&self) {
+        self.0.new_queries.store(0, Ordering::Relaxed);
+        self.0.holdings_mut().heat = Heat::default();
+    }
+
     /// Says which segments the namespace now has. Any others leave the cache once nothing holds them.
     pub fn set_segments(&self, segments: &[SegmentRef]) {
         self.0.tiers.note_use();

@@ -86,14 +86,25 @@ pub struct Load {
     pub disk: TierLoad,
 }
 
+/// The same without the namespaces that the node only follows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OwnLoad {
+    /// Of them all.
+    pub load: Load,
+    /// The size of the largest.
+    pub largest_bytes: u64,
+}
+
 impl Load {
     /// Demand over capacity, in the tighter tier. Above 1, some namespaces in use are not cached.
     pub fn fullness(self) -> f64 {
+        share(self.memory.demand_bytes, self.memory.capacity_bytes).max(self.row_fullness())
+    }
+
+    /// The same for whole namespaces. Above 1, some of their rows are only in the bucket.
+    pub fn row_fullness(self) -> f64 {
         // Rows may as well be in memory, which is all that a node without a disk has.
-        let row_capacity_bytes = self.disk.capacity_bytes.max(self.memory.capacity_bytes);
-        let share = |demand: u64, capacity: u64| demand as f64 / capacity.max(1) as f64;
-        share(self.memory.demand_bytes, self.memory.capacity_bytes)
-            .max(share(self.disk.demand_bytes, row_capacity_bytes))
+        share(self.disk.demand_bytes, self.disk.capacity_bytes.max(self.memory.capacity_bytes))
     }
 
     /// Counts one more namespace as in use.
@@ -109,4 +120,8 @@ impl Load {
             self.memory.demand_bytes.saturating_sub(namespace.memory_demand_bytes);
         self.disk.demand_bytes = self.disk.demand_bytes.saturating_sub(namespace.bytes());
     }
+}
+
+fn share(demand_bytes: u64, capacity_bytes: u64) -> f64 {
+    demand_bytes as f64 / capacity_bytes.max(1) as f64
 }

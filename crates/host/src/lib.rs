@@ -79,6 +79,11 @@ impl Host {
         self.0.thread_time()
     }
 
+    /// The same for all the process's threads together.
+    pub fn process_time(&self) -> Duration {
+        self.0.process_time()
+    }
+
     /// Milliseconds since 1970. It may be wrong or jump, so no answer may depend on it.
     pub fn wall_time(&self) -> i64 {
         self.0.wall_time()

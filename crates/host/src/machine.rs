@@ -15,6 +15,10 @@ pub trait Machine: Send + Sync + 'static {
     fn thread_time(&self) -> Duration {
         self.now() - Instant::default()
     }
+    /// The same for all the process's threads together. Zero if the machine does not keep track of it.
+    fn process_time(&self) -> Duration {
+        Duration::ZERO
+    }
     /// Milliseconds since 1970.
     fn wall_time(&self) -> i64;
     /// Completes once `duration` has elapsed.

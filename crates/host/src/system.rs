@@ -49,6 +49,11 @@ impl Machine for System {
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }
 
+    fn process_time(&self) -> Duration {
+        let time = clock_gettime(ClockId::ProcessCPUTime);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
     fn wall_time(&self) -> i64 {
         SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).map_or(0, |d| d.as_millis() as i64)
     }

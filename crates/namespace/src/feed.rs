@@ -109,6 +109,9 @@ pub struct News {
     /// The last head that the owner has applied, if the follower has not had it.
     pub(crate) head: Option<Arc<Head>>,
     pub(crate) items: Vec<Item>,
+    /// How many followers download a new segment before this one does.
+    #[serde(default)]
+    pub(crate) turn: u32,
     /// See [`Feed::handed_over_at`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) handed_over_at: Option<Position>,
@@ -197,8 +200,11 @@ impl Feed {
         loop {
             // Read first, so that every entry that it counts has been queued.
             let applied = self.replica.read(Applied::of)?;
-            let news = self.queue.lock().news(pull.cursor, applied);
-            let news = News { handed_over_at: self.handed_over_at, ..news };
+            let (news, turn) = {
+                let queue = self.queue.lock();
+                (queue.news(pull.cursor, applied), queue.followers.range(..pull.follower).count())
+            };
+            let news = News { handed_over_at: self.handed_over_at, turn: turn as u32, ..news };
             if Some(news.cursor) != pull.cursor {
                 return Ok(news);
             }
@@ -270,6 +276,7 @@ impl Queue {
             head: cursor.is_none_or(|it| it.revision != revision).then(|| self.head.clone()),
             items: self.items.iter().skip(seen as usize).cloned().collect(),
             cursor: Cursor { applied, revision, next_item },
+            turn: 0,
             handed_over_at: None,
         }
     }

@@ -21,6 +21,11 @@ use crate::settings::audit_interval;
 const AUDIT_DELAY_FRACTION: u32 = 8;
 const MAX_CONCURRENT_AUDITS: usize = 16;
 const MAX_FOLLOWER_SPARE_TIME: Duration = Duration::from_secs(30);
+/// Followers begin to download a new segment as far apart as it takes at this rate. A store serves one
+/// object only so fast, and indexing waits for the owner's download.
+const TURN_BYTES_PER_SECOND: u64 = 400 << 20;
+/// Meanwhile their tails grow, so the turns wrap around after this time.
+const MAX_WAIT_FOR_TURN_MS: u64 = 4000;
 
 /// Says that `segments` are now the namespace's.
 pub(crate) fn adopt(cache: &NamespaceCache, name: &Name, segments: &[Arc<Segment>]) {
@@ -66,7 +71,13 @@ pub(crate) async fn load_announced(
     context: &Context,
     name: &Name,
     info: SegmentInfo,
+    turn: u32,
 ) -> Result<Arc<Segment>, Error> {
+    let turn_ms = info.bytes / (TURN_BYTES_PER_SECOND / 1000);
+    let wait_ms = turn_ms.saturating_mul(turn.into()) % MAX_WAIT_FOR_TURN_MS;
+    if wait_ms > 0 {
+        context.host.sleep(Duration::from_millis(wait_ms)).await;
+    }
     let spare_time = MAX_FOLLOWER_SPARE_TIME.min(audit_interval(&context.settings) / 4);
     load_new(context, name, info, spare_time).await
 }

@@ -152,6 +152,15 @@ impl Namespaces {
         }
     }
 
+    /// Counts queries that were refused on their way to this node's replica of `name`, if it has one.
+    pub fn note_refusals(&self, name: &Name, count: u64) {
+        if let Some(owned) = self.registry.serving(name) {
+            owned.owner.replica().usage().note_refusals(count);
+        } else if let Some(follower) = self.registry.follower(name) {
+            follower.replica().usage().note_refusals(count);
+        }
+    }
+
     /// Notes that a load balancer sent a request for `name` to `node`. If it keeps doing so, the namespace moves there.
     pub fn note_entrance(&self, name: &Name, node: Incarnation) {
         self.registry.entrances.lock().note(name, node, self.registry.context.host.now());

@@ -33,7 +33,7 @@ async fn reply_to(
 ) -> Result<Reply, Error> {
     match message {
         Message::Place(orders) => {
-            return Ok(Reply::Reports(controller::obey(registry, orders)));
+            return Ok(Reply::Reports(controller::orders::obey(registry, orders)));
         }
         Message::Prepare(name, prepare) => {
             return Box::pin(handover::prepare(registry, &name, prepare))

@@ -1,5 +1,6 @@
 //! What routers and owners say to each other: a few encoded fields, then a body left as it is.
 
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -200,6 +201,9 @@ pub(crate) struct Attempt {
     /// Set if the router could have been frozen with this change in hand, unknown to itself, until that long ago.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) unwatched_until: Option<Duration>,
+    /// The namespace's queries that the router has refused by itself since it last said so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) refusals: Option<NonZeroU16>,
     pub(crate) waited: Duration,
     pub(crate) time_left: Duration,
 }

@@ -40,7 +40,8 @@ pub(crate) fn tenant_of(body: &[u8]) -> Option<Tenant> {
 pub(crate) fn pack_query(request: &Request, attempt: &Attempt) -> Option<Bytes> {
     let Attempt { may_claim, from_memory, known_replicas, holders, unwatched_until, .. } = *attempt;
     let Request { name, body, gzipped, accepts_gzip, lists_ids, retry_count, .. } = request;
-    if !request.is_plain_query() || unwatched_until.is_some() || body.len() > SMALL_BODY_BYTES {
+    let has_more_to_say = unwatched_until.is_some() || attempt.refusals.is_some();
+    if !request.is_plain_query() || has_more_to_say || body.len() > SMALL_BODY_BYTES {
         return None;
     }
     let mut bytes = Vec::with_capacity(FIELDS_BYTES + name.as_str().len() + body.len());
@@ -89,6 +90,7 @@ fn unpack_query(bytes: &Bytes, mut fields: Fields<'_>) -> Option<Message> {
             known_replicas,
             holders,
             unwatched_until: None,
+            refusals: None,
             waited,
             time_left,
         },
@@ -213,6 +215,7 @@ mod tests {
             known_replicas: is(6).then_some(4),
             holders: [is(7).then(|| node(5)), is(8).then(|| node(6))],
             unwatched_until: None,
+            refusals: None,
             waited: Duration::from_nanos(7),
             time_left: Duration::from_secs(8),
         };

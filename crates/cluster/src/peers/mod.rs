@@ -6,6 +6,7 @@
 
 pub(crate) mod clocks;
 pub(crate) mod detector;
+pub(crate) mod effort;
 pub(crate) mod link;
 pub(crate) mod pause;
 pub(crate) mod self_check;

@@ -1,7 +1,7 @@
 //! A process's check of its own health. It is told the time, and may always be wrong.
 //!
-//! A process with a bad network, or a bad path to the bucket, still answers pings and reads the
-//! roster, so nobody evicts it. It has to notice by itself, and *withdraw*: give up its weight, so
+//! A process with a [slow machine](super::effort), a bad network or a bad path to the bucket still answers
+//! pings and reads the roster, so nobody evicts it. It has to notice by itself, and *withdraw*: give up its weight, so
 //! that its work moves elsewhere, and turn unready.
 //!
 //! It compares itself with the peers that it pings, since trouble that they share is not its own. It
@@ -14,12 +14,12 @@ use std::time::Duration;
 use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
+use super::effort::{Effort, is_longer, is_slower};
 use crate::Incarnation;
 
-/// A delay is a symptom if it is over these, and this many times a peer's.
+/// A delay is a symptom if it is over these, and several times a peer's.
 const MAX_BUCKET_DELAY: Duration = Duration::from_millis(500);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(50);
-const TIMES_A_PEERS: u32 = 3;
 /// One ping counts for at most this, and for one part in so many of the average.
 const MAX_SAMPLE: Duration = Duration::from_millis(600);
 const AVERAGED_PINGS: u32 = 5;
@@ -31,8 +31,12 @@ const BELIEVED_FOR: Duration = Duration::from_secs(5);
 /// The same for its delay to the bucket. This is less than symptoms must last, so that a figure from
 /// before they began is never enough.
 const DELAY_BELIEVED_FOR: Duration = Duration::from_secs(2);
+/// The same for its effort, which may pass through two peers.
+const EFFORT_BELIEVED_FOR: Duration = Duration::from_millis(500);
 /// Symptoms must last for this long, which outlasts the average of one stall.
 const MIN_AILING: Duration = Duration::from_secs(3);
+/// Those of a slow machine are averaged over less.
+const MIN_AILING_IF_SLOW: Duration = Duration::from_secs(2);
 /// A process returns after this long without symptoms. Some show only under load, so the time is
 /// multiplied for each relapse.
 const FIRST_PROBATION: Duration = Duration::from_secs(30);
@@ -57,6 +61,12 @@ pub(crate) struct Signs {
     /// Its reads of the roster go unanswered. An idle process makes no other calls that could fail.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_cut_off: bool,
+    /// A node's, with the mean time for which the process has lately stalled.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) effort: Option<(Effort, Duration)>,
+    /// That of its busiest peer, since its own proves nothing if it has little to do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) peers_effort: Option<(Effort, Duration)>,
 }
 
 /// What the process should do about its health.
@@ -84,6 +94,8 @@ impl Verdict {
 pub(crate) struct SelfCheck {
     pub(crate) lacks_cpu: bool,
     pub(crate) is_cut_off: bool,
+    pub(crate) effort: Option<Effort>,
+    pub(crate) mean_stall: Duration,
     /// Some kind of request to the bucket fails here, and has passed on a peer.
     pub(crate) fails_a_trial: bool,
     ailing_since: Option<Instant>,
@@ -153,6 +165,13 @@ fn is_alone_in_losing_large_packets(peers: &Peers) -> bool {
     !passes_large_packets(peers) && peers.iter().any(|(_, peer)| is_lost_only_to_us(peer))
 }
 
+fn busiest_effort(peers: &Peers) -> Option<(Effort, Duration)> {
+    let latest = peers.iter().map(|(_, peer)| peer.heard_at).max()?;
+    let recent = peers.iter().filter(|(_, peer)| latest - peer.heard_at < EFFORT_BELIEVED_FOR);
+    let efforts = recent.filter_map(|(_, peer)| peer.signs.effort);
+    efforts.max_by(|(a, _), (b, _)| a.cores.work.total_cmp(&b.cores.work))
+}
+
 fn passes_large_packets(peers: &Peers) -> bool {
     peers.iter().any(|(_, peer)| peer.lost_large_pings == Some(0))
 }
@@ -167,6 +186,8 @@ impl SelfCheck {
             is_withdrawn: self.is_withdrawn(),
             passes_large_packets: passes_large_packets(peers),
             is_cut_off: self.is_cut_off,
+            effort: self.effort.map(|effort| (effort, self.mean_stall)),
+            peers_effort: busiest_effort(peers),
         }
     }
 
@@ -190,6 +211,10 @@ impl SelfCheck {
     ) -> Verdict {
         let own = self.signs(bucket, peers);
         let is_in_black_hole = is_alone_in_losing_large_packets(peers) && !own.lacks_cpu;
+        let recent = peers.iter().filter(|(_, peer)| now - peer.heard_at < EFFORT_BELIEVED_FOR);
+        let mut efforts = recent.flat_map(|(_, peer)| [peer.signs.effort, peer.signs.peers_effort]);
+        let is_slow =
+            efforts.any(|theirs| own.effort.zip(theirs).is_some_and(|(a, b)| is_slower(a, b)));
         let peers = peers.iter().map(|(_, peer)| {
             let is_recent = now - peer.heard_at < DELAY_BELIEVED_FOR;
             let bucket_delay = if is_recent { peer.signs.bucket_delay } else { own.bucket_delay };
@@ -197,12 +222,15 @@ impl SelfCheck {
         });
         let may_withdraw = own.is_withdrawn || peers.clone().all(|peer| !peer.is_withdrawn);
         let worst = peers.map(|peer| compare(own, peer)).max();
+        let worst = worst.max(is_slow.then_some(Verdict::Withdraw));
         let worst = worst.max(is_in_black_hole.then_some(Verdict::Resign));
         let mut verdict =
             worst.filter(|it| may_withdraw || *it == Verdict::Resign).unwrap_or_default();
 
         self.ailing_since = (verdict > Verdict::Work).then(|| self.ailing_since.unwrap_or(now));
-        if self.ailing_since.is_none_or(|since| now - since < MIN_AILING) {
+        let is_only_slow = is_slow && verdict == Verdict::Withdraw;
+        let min_ailing = if is_only_slow { MIN_AILING_IF_SLOW } else { MIN_AILING };
+        if self.ailing_since.is_none_or(|since| now - since < min_ailing) {
             verdict = Verdict::Work;
         } else if !has_weight {
             if !own.is_withdrawn {
@@ -224,16 +252,14 @@ impl SelfCheck {
 }
 
 fn compare(own: Signs, peer: Signs) -> Verdict {
-    let is_slower =
-        |ours: Duration, theirs: Duration, limit| ours > limit && ours > theirs * TIMES_A_PEERS;
     if peer.is_bucket_failing || peer.is_cut_off {
         Verdict::Work
     } else if own.is_bucket_failing {
         Verdict::Resign
     } else if own.lacks_cpu || peer.lacks_cpu {
         Verdict::Work
-    } else if is_slower(own.bucket_delay, peer.bucket_delay, MAX_BUCKET_DELAY)
-        || is_slower(own.round_trip, peer.round_trip, MAX_ROUND_TRIP)
+    } else if is_longer(own.bucket_delay, peer.bucket_delay, MAX_BUCKET_DELAY)
+        || is_longer(own.round_trip, peer.round_trip, MAX_ROUND_TRIP)
     {
         Verdict::Withdraw
     } else {
@@ -267,6 +293,8 @@ mod tests {
         lacks_cpu: false,
         is_withdrawn: false,
         passes_large_packets: true,
+        effort: None,
+        peers_effort: None,
     };
 
     /// A process that pings two peers ten times a second, and whose roster does as it asks.

@@ -14,6 +14,8 @@ const LONG_PAUSE: Duration = Duration::from_secs(1);
 const EXTRA_TIMEOUT_PER_DELAY: u32 = 3;
 const MAX_EXTRA_TIMEOUT: Duration = Duration::from_secs(3);
 const EXTRA_TIMEOUT_HALF_LIFE: Duration = Duration::from_secs(3);
+/// Stalls are averaged over about this long. One counts for a third of it at most, so it is soon forgotten.
+const AVERAGED_TIME: Duration = Duration::from_millis(300);
 
 /// An addition to a timeout. It grows when there have been delays, so that slowness is not taken for a
 /// failure, and then decays.
@@ -41,6 +43,8 @@ pub(crate) struct StallDetector {
     last_check: Instant,
     pub(crate) last_pause: LastPause,
     pub(crate) extra_timeout: AdaptiveTimeout,
+    /// The length of the stall, if any, that a recent moment fell in, on average.
+    pub(crate) mean_stall: Duration,
 }
 
 impl StallDetector {
@@ -49,6 +53,7 @@ impl StallDetector {
             last_check: now,
             last_pause: LastPause::default(),
             extra_timeout: AdaptiveTimeout::default(),
+            mean_stall: Duration::ZERO,
         }
     }
 
@@ -61,6 +66,9 @@ impl StallDetector {
         }
         let stall = gap.saturating_sub(TICK);
         self.extra_timeout.note_delay(stall, now);
+        let weight = gap.min(AVERAGED_TIME / 3).div_duration_f64(AVERAGED_TIME);
+        self.mean_stall =
+            self.mean_stall.mul_f64(1.0 - weight) + stall.min(AVERAGED_TIME / 3).mul_f64(weight);
         stall
     }
 }

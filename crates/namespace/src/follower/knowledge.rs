@@ -217,10 +217,11 @@ impl Knowledge {
         });
     }
 
-    /// Starts fetching a segment. It is searched only once a head names it.
-    pub fn fetch_announced(&self, info: SegmentInfo) {
+    /// Starts fetching a segment, after `turn` other followers. It is searched only once a head names it.
+    pub fn fetch_announced(&self, info: SegmentInfo, turn: u32) {
         let (replica, object) = (self.replica.clone(), info.object);
-        let fetch = async move { load_announced(replica.context(), replica.name(), info).await };
+        let fetch =
+            async move { load_announced(replica.context(), replica.name(), info, turn).await };
         let host = &self.replica.context().host;
         let fetching = host.spawn(fetch);
         let mut announced = self.announced.lock();

@@ -97,7 +97,8 @@ async fn pull(
     news.unwrap_or_else(|_| Err(unavailable("the owner did not answer")))
 }
 
-async fn take_in(knowledge: &Knowledge, News { cursor, head, items, handed_over_at }: News) {
+async fn take_in(knowledge: &Knowledge, news: News) {
+    let News { cursor, head, items, turn, handed_over_at } = news;
     knowledge.hear_of_handover(handed_over_at);
     let mut entries = Vec::new();
     for item in items {
@@ -106,7 +107,7 @@ async fn take_in(knowledge: &Knowledge, News { cursor, head, items, handed_over_
                 metrics::counter!("freshet_follower_fed_bytes_total").increment(body.len() as u64);
                 entries.push(prepare(knowledge, position, schema, body));
             }
-            Item::Segment(info) => knowledge.fetch_announced(*info),
+            Item::Segment(info) => knowledge.fetch_announced(*info, turn),
         }
     }
     // The entries go first, or the position would send the replica to the bucket for them.

@@ -331,11 +331,10 @@ impl Follower {
         let patience = if is_proof_quick { PROBE_AFTER } else { MAX_PATIENCE };
         let arrived = host.now();
         loop {
-            // An owner that answers our other calls is only late, unless that goes on for too long.
+            // An owner that answers our other calls is only late, until the question fails.
             let silent_since = self.questions.silent_since(arrived);
             let heard = self.owner().map(|owner| cluster.last_heard(owner)).unwrap_or_default();
-            let limit =
-                (silent_since.max(heard) + patience).min(silent_since + MAX_PATIENCE).min(deadline);
+            let limit = (silent_since.max(heard) + patience).min(deadline);
             if limit <= host.now() {
                 return;
             }

@@ -44,7 +44,7 @@ impl Part {
 
     /// The caller vouches for `live`. If that turns out to be damaged, the query begins again.
     pub(crate) fn without_owner(replica: Arc<Replica>, live: Live, call: &Call) -> Self {
-        replica.cache().note_query();
+        replica.note_query();
         let divided = Divided::of(&replica, call);
         Self {
             replica,

@@ -45,7 +45,7 @@ async fn answer_divided(
     let Live { snapshot, updated_at, .. } = replica.fresh(freshness, call.deadline).await?;
     let queries = bind(replica.context(), request, &snapshot).await?;
     let _hold = replica.context().holds.for_query(&snapshot);
-    replica.cache().note_query();
+    replica.note_query();
     queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
     let site = Site { is_profiled: request.is_profiled(), ..Site::of(replica) };
     let mut profile = Profile::default();

@@ -139,10 +139,18 @@ impl Replica {
         &self.usage
     }
 
-    /// What it has done since it was last asked. Its searching earns the node time for audits.
+    /// Counts a query towards its place in the caches, and towards more replicas.
+    pub(crate) fn note_query(&self) {
+        self.cache.note_query();
+        self.usage.note_query();
+    }
+
+    /// What it has done since it was last asked. Its searching earns the node time for audits, and
+    /// its refusals count in the caches, or a namespace that is slow for lack of room would stay so.
     pub fn take_activity(&self) -> Activity {
         let activity = self.usage.take_activity();
         self.context.audit_budget.earn(activity.searching);
+        self.cache.note_refusals(activity.refusals);
         activity
     }
 
@@ -271,6 +279,16 @@ impl Replica {
     /// See [`NamespaceCache::keep_warm`].
     pub fn keep_warm(&self, heat: f64) {
         self.cache.keep_warm(heat);
+    }
+
+    /// See [`NamespaceCache::count_as_followed`].
+    pub fn count_as_followed(self: &Arc<Self>) {
+        self.cache.count_as_followed(Arc::<Self>::downgrade(self));
+    }
+
+    /// See [`NamespaceCache::give_way`].
+    pub fn give_way(&self) {
+        self.cache.give_way();
     }
 
     /// Frees what queries that were given up have left behind. Call it now and then.

@@ -68,7 +68,7 @@ impl Replica {
     ) -> Result<QueryOutcome, Failure> {
         let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
         let _hold = self.context.holds.for_query(&snapshot);
-        self.cache.note_query();
+        self.note_query();
         queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
         let mut best_ratio = if was_cold { 0.0 } else { 1.0 };
         let mut notes = Notes::of(request, Profile::default());

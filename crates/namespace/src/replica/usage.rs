@@ -8,8 +8,10 @@ use freshet_host::Host;
 /// Counts one replica's requests and the time spent searching it.
 #[derive(Default)]
 pub struct Usage {
-    /// Both are since the activity was last taken.
+    /// These four are since the activity was last taken.
     requests: AtomicU64,
+    queries: AtomicU64,
+    refusals: AtomicU64,
     search_nanos: AtomicU64,
     /// The time of the searches before that.
     earlier_search_nanos: AtomicU64,
@@ -31,7 +33,11 @@ impl Drop for Running<'_> {
 pub struct Activity {
     /// The requests that began.
     pub requests: u64,
-    /// The time that threads spent searching.
+    /// The queries that got as far as a search.
+    pub queries: u64,
+    /// The queries that were refused, here or by the routers that would have sent them here.
+    pub refusals: u64,
+    /// The processor time of the searches.
     pub searching: Duration,
     /// Whether a search is still running. A cold one can outlast the time after which a namespace
     /// counts as idle.
@@ -44,6 +50,15 @@ impl Usage {
         self.requests.fetch_add(1, Ordering::Relaxed);
     }
 
+    pub(crate) fn note_query(&self) {
+        self.queries.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Counts queries that were refused.
+    pub fn note_refusals(&self, count: u64) {
+        self.refusals.fetch_add(count, Ordering::Relaxed);
+    }
+
     /// Whether there has been no request and no search since the activity was last taken.
     pub fn is_quiet(&self) -> bool {
         [&self.requests, &self.running].iter().all(|count| count.load(Ordering::Relaxed) == 0)
@@ -54,11 +69,12 @@ impl Usage {
         Running(self)
     }
 
-    /// Runs `search`, and counts the time that it takes.
+    /// Runs `search`, and counts its processor time. The clock's would grow whenever cores are short.
     pub(crate) fn timed<T>(&self, host: &Host, search: impl FnOnce() -> T) -> T {
-        let started = host.now();
+        let started = host.thread_time();
         let output = search();
-        self.search_nanos.fetch_add((host.now() - started).as_nanos() as u64, Ordering::Relaxed);
+        let took = host.thread_time().saturating_sub(started);
+        self.search_nanos.fetch_add(took.as_nanos() as u64, Ordering::Relaxed);
         output
     }
 
@@ -74,6 +90,8 @@ impl Usage {
         self.earlier_search_nanos.fetch_add(search_nanos, Ordering::Relaxed);
         Activity {
             requests: self.requests.swap(0, Ordering::Relaxed),
+            queries: self.queries.swap(0, Ordering::Relaxed),
+            refusals: self.refusals.swap(0, Ordering::Relaxed),
             searching: Duration::from_nanos(search_nanos),
             is_searching: self.running.load(Ordering::Relaxed) > 0,
         }

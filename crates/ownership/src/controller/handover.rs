@@ -20,7 +20,7 @@ use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::log::seal;
 
 use crate::peer::{self, Message, Prepare, Reply};
-use crate::placement::{Assignment, Duty, ReplicaSet};
+use crate::placement::{Assignment, ReplicaSet};
 use crate::registry::intent::Intent;
 use crate::registry::owned::Owned;
 use crate::registry::{Arrival, Registry};
@@ -77,7 +77,8 @@ pub(crate) async fn hand_over(
 
 /// The assignment that the successor would make, if it were the owner already.
 fn inheritance(owned: &Owned, successor: Incarnation, stays: bool) -> Assignment {
-    let last = owned.assignment(Duty::Standby);
+    let duty = owned.plan.lock().usual_duty();
+    let last = owned.assignment(duty);
     let remains = |node: &Incarnation| *node != successor && (stays || *node != last.set.owner);
     let followers = last.set.nodes().filter(remains).collect();
     let set = ReplicaSet { owner: successor, followers, ..*last.set };

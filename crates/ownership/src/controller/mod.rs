@@ -3,8 +3,10 @@
 //! Looking costs no request. A tick sends one message to each node that follows anything for this
 //! one, and one to each whose standby copies have changed. So a cluster with nothing in use, pinned or moving sends none.
 
+mod effort;
 pub(crate) mod handover;
 pub(crate) mod larger_node;
+pub(crate) mod orders;
 pub(crate) mod standby;
 mod survey;
 
@@ -18,14 +20,13 @@ use freshet_host::Instant;
 use freshet_model::{Error, Name};
 use freshet_namespace::is_handing_parts_over;
 
+use self::orders::{Outgoing, send};
 use self::survey::{Surveyed, survey};
 use crate::controller::handover::hand_over;
 use crate::controller::larger_node::pass_on;
-use crate::follower_rpc::start_follower;
-use crate::peer::{self, Message, Reply};
 use crate::placement::{
-    Action, Assignment, Condition, Facts, Node, NodeLoad, Orders, Peer, Plan, Rank, Recency,
-    Reports, Room, decide, density,
+    Action, Condition, Facts, Node, NodeLoad, Peer, Plan, Rank, Recency, Standing, Usage, decide,
+    density,
 };
 use crate::registry::Registry;
 use crate::registry::owned::{Owned, Rest};
@@ -34,10 +35,15 @@ use crate::transfer::release::release;
 /// A change of the roster, or the start of an overload, brings the next tick forward.
 const TICK: Duration = Duration::from_secs(1);
 const TICK_WHILE_MOVING: Duration = Duration::from_millis(100);
+/// Ticks are that short for so long after an overload begins too, until its cause shows.
+const OVERLOAD_WATCH: Duration = Duration::from_secs(1);
 /// From an eviction until its busy namespaces have new owners.
 const TAKEOVER_TIME: Duration = Duration::from_secs(2);
-/// A follower that takes longer to reply is heard again at a later tick.
-const MAX_REPLY_TIME: Duration = Duration::from_secs(3);
+/// New followers for a load are chosen from among so many nodes.
+const MAX_INQUIRIES: usize = 32;
+/// The last of them in rank costs this much more than the first. Owners that choose at the same moment
+/// would otherwise all pick the same idle nodes.
+const COST_OF_LAST_RANK: f64 = 0.1;
 
 /// The bytes of the namespaces that may be on their way off this node at once. Each counts as at
 /// least the minimum, so that this bounds their number too.
@@ -66,36 +72,40 @@ struct Tick {
     nodes: usize,
     /// What the node has to say about all its namespaces alike.
     node: Node,
-    /// The demand on the caches once the moves so far are done.
+    /// The demand on the caches once the moves so far are done. Followers give way, and so do not count.
     cache: Load,
-    /// Followers give way before anything moves for lack of room, since that costs nothing.
-    has_dropped_follower: bool,
     moving_bytes: u64,
     /// Releases and promotions that are under way.
     leaving: usize,
     is_moving: bool,
-    orders: BTreeMap<Incarnation, (Vec<Arc<Owned>>, Orders)>,
+    orders: BTreeMap<Incarnation, Outgoing>,
 }
 
 pub(crate) async fn run(registry: Arc<Registry>) {
+    futures::join!(keep_ticking(registry.clone()), effort::measure(&registry.context));
+}
+
+async fn keep_ticking(registry: Arc<Registry>) {
     let host = &registry.context.host;
     let mut roster = registry.context.cluster.watch();
     let mut last_tick = host.now();
-    let (mut is_moving, mut was_swamped) = (false, false);
+    let (mut is_moving, mut swamped_since) = (false, None);
     loop {
         host.sleep(TICK_WHILE_MOVING).await;
         if !is_moving && !registry.is_stopping() {
             tokio::select! {
                 biased;
                 _ = host.timeout(TICK - TICK_WHILE_MOVING, roster.changed()) => {}
-                () = until_swamped(&registry), if !was_swamped => {}
+                () = until_swamped(&registry), if swamped_since.is_none() => {}
                 () = registry.nearly_full.notified() => {}
             }
         }
         roster.mark_unchanged();
-        was_swamped = node_load(&registry).is_swamped();
+        let is_swamped = node_load(&registry).is_swamped();
+        swamped_since = is_swamped.then(|| swamped_since.unwrap_or(host.now()));
         let elapsed = host.now() - std::mem::replace(&mut last_tick, host.now());
         is_moving = limit_followed_tails(&registry) | tick(&registry, elapsed);
+        is_moving |= swamped_since.is_some_and(|since| host.now() - since < OVERLOAD_WATCH);
     }
 }
 
@@ -157,10 +167,13 @@ fn tick(registry: &Arc<Registry>, elapsed: Duration) -> bool {
     registry.successors.expire(now);
     let (mut namespaces, open) = survey(registry, &view, now);
     metrics::gauge!("freshet_open_namespaces").set(open as f64);
-    let followed_cores = registry.followed.write().measure(elapsed);
-    report(registry, &namespaces, followed_cores);
+    let followed = registry.followed.write().measure(elapsed);
+    report(registry, &namespaces, followed);
 
-    let cache = context.cache.load();
+    let own = context.cache.own_load();
+    registry.followed.write().drop_expired(now);
+    registry.followed.write().make_room(own);
+    let cache = own.load;
     let members = view.roster.members.iter();
     let moving = namespaces.iter().filter(|it| it.is_moving && it.recency != Recency::Finished);
     let mut tick = Tick {
@@ -170,7 +183,6 @@ fn tick(registry: &Arc<Registry>, elapsed: Duration) -> bool {
         nodes: members.filter(|it| it.role == Role::Node && it.weight > 0).count(),
         node: node_state(registry, &view),
         cache,
-        has_dropped_follower: registry.followed.write().drop_unwanted(cache, now),
         moving_bytes: moving.map(Surveyed::moving_bytes).sum(),
         leaving: namespaces.iter().filter(|it| it.record.is_leaving).count(),
         is_moving: false,
@@ -190,11 +202,11 @@ fn tick(registry: &Arc<Registry>, elapsed: Duration) -> bool {
     if tick.node == Node::Willing {
         standby::tell_holders(registry, &tick.view, &namespaces, now);
     }
-    for (node, (namespaces, orders)) in tick.orders {
-        context.host.detach(send(registry.clone(), node, namespaces, orders));
+    for (node, outgoing) in tick.orders {
+        context.host.detach(send(registry.clone(), node, outgoing));
     }
     // A follower here may be about to take over, and must then replace the replica that was lost.
-    let is_taking_over = followed_cores > 0.0
+    let is_taking_over = followed.cores > 0.0
         && tick.view.lost_nodes.last().is_some_and(|(_, seen)| now - *seen < TAKEOVER_TIME);
     tick.is_moving || is_taking_over
 }
@@ -206,16 +218,18 @@ impl Surveyed {
     }
 }
 
-fn report(registry: &Registry, namespaces: &[Surveyed], followed_cores: f64) {
+fn report(registry: &Registry, namespaces: &[Surveyed], followed: Usage) {
     let context = &registry.context;
-    let cores = followed_cores + namespaces.iter().map(|it| it.record.usage.cores).sum::<f64>();
-    *registry.busy_cores.lock() = cores;
+    let usage: Usage = namespaces.iter().map(|it| it.record.usage).chain([followed]).sum();
+    *registry.usage.lock() = usage;
     context.cluster.set_busy(node_load(registry).is_busy());
     let recalls = namespaces.iter().filter_map(|it| it.owned.owner.replica().lowest_recall());
     metrics::gauge!("freshet_lowest_recall").set(recalls.fold(1.0, f64::min));
     let margins = namespaces.iter().map(|it| it.owned.owner.replica().recall_margin());
     metrics::gauge!("freshet_recall_margin").set(margins.fold(1.0, f64::min));
-    metrics::gauge!("freshet_load_cores").set(cores);
+    metrics::gauge!("freshet_load_cores").set(usage.cores);
+    metrics::gauge!("freshet_offered_load").set(node_load(registry).strain());
+    metrics::gauge!("freshet_cache_fullness").set(context.cache.own_load().load.fullness());
     metrics::gauge!("freshet_search_delay_seconds").set(context.host.search_delay());
     metrics::gauge!("freshet_backlog_bytes").set(context.backlog_bytes() as f64);
 }
@@ -233,9 +247,11 @@ fn node_state(registry: &Registry, view: &View) -> Node {
 }
 
 fn node_load(registry: &Registry) -> NodeLoad {
+    let usage = *registry.usage.lock();
     NodeLoad {
         search_delay: registry.context.host.search_delay(),
-        cores: *registry.busy_cores.lock(),
+        cores: usage.cores,
+        offered_cores: usage.offered.cores,
         threads: registry.context.settings.search_threads,
     }
 }
@@ -248,10 +264,11 @@ impl Tick {
         if record.is_pinned {
             owned.owner.replica().keep_warm(0.0);
         }
+        // One that needs several nodes stays, since those that declined it as heirs could not share its load.
         let lacks_room = self.node == Node::Willing
             && self.cache.fullness() > 1.0
             && residency.is_in_use()
-            && !self.has_dropped_follower;
+            && owned.plan.lock().for_load() == 1;
         let node = if lacks_room { Node::LacksRoom } else { self.node };
         let actions = owned.change_plan(|plan| self.decide(namespace, plan, node));
         owned.record.lock().rest =
@@ -260,6 +277,9 @@ impl Tick {
             self.act(namespace, action, lacks_room);
         }
         self.is_moving |= owned.plan.lock().is_urgent(self.now);
+        if owned.plan.lock().take_turn_to_inquire(self.now) {
+            self.inquire(owned);
+        }
         if owned.owner.lacks_memory() {
             self.offer_to_larger_node(owned);
         }
@@ -272,6 +292,19 @@ impl Tick {
             if !namespace.is_moving {
                 self.moving_bytes += namespace.moving_bytes();
             }
+        }
+    }
+
+    /// Asks other nodes how well they could share the namespace's load.
+    fn inquire(&mut self, owned: &Arc<Owned>) {
+        let ranked =
+            self.view.ranked(owned.name(), Role::Node).into_iter().map(|it| it.incarnation);
+        let is_new = |node: &Incarnation| {
+            Some(*node) != self.view.me
+                && owned.plan.lock().standing(*node, self.now) == Standing::NotAsked
+        };
+        for node in ranked.filter(is_new).take(MAX_INQUIRIES) {
+            self.orders.entry(node).or_default().inquire(owned);
         }
     }
 
@@ -306,7 +339,8 @@ impl Tick {
         let Self { view, now, .. } = self;
         let pinned = owned.owner.tenure().pinned_replicas();
         let steady_rate = self.registry.context.settings.steady_requests_per_second;
-        plan.update_demand((record.usage, self.load), pinned, self.nodes, steady_rate, *now);
+        let (own, needs) = ((record.usage, self.load), (residency.bytes(), pinned));
+        plan.update_demand(own, needs, self.nodes, steady_rate, *now);
         plan.prune(residency.bytes(), |node| Some(view.member(node)?.weight), *now);
         if record.is_leaving {
             return plan.followers().map(|(node, duty)| Action::Follow(node, duty)).collect();
@@ -331,6 +365,7 @@ impl Tick {
             peers: &peers,
             zone: view.member(me).and_then(|member| member.zone.as_deref()),
             demanded: plan.demanded(),
+            for_load: plan.for_load(),
             pinned,
             awaits_lost_follower: plan.awaits_lost_follower(*now),
             recency: *recency,
@@ -349,8 +384,13 @@ impl Tick {
     }
 
     fn peers(&self, owned: &Owned, plan: &Plan) -> Vec<Peer<'_>> {
-        let peer =
-            |node, zone, rank| Peer { node, zone, rank, standing: plan.standing(node, self.now) };
+        let peer = |node, zone, rank| Peer {
+            node,
+            zone,
+            rank,
+            standing: plan.standing(node, self.now),
+            cost: plan.cost(node),
+        };
         let mut peers = Vec::new();
         let mut rank = Rank::Higher;
         let (home, mut ranked) =
@@ -363,6 +403,8 @@ impl Tick {
                 peers.push(peer(member.incarnation, member.zone.as_deref(), rank));
             }
         }
+        let step = COST_OF_LAST_RANK / peers.len().clamp(1, MAX_INQUIRIES) as f64;
+        peers.iter_mut().zip(0..).for_each(|(peer, place)| peer.cost += step * f64::from(place));
         for (node, _) in plan.followers() {
             if peers.iter().all(|it| it.node != node) {
                 peers.push(peer(node, None, Rank::Unranked));
@@ -376,14 +418,11 @@ impl Tick {
         let heir = match action {
             Action::Follow(node, duty) => {
                 let duty = owned.plan.lock().follow(node, duty, self.now);
-                let (namespaces, orders) = self.orders.entry(node).or_default();
-                namespaces.push(owned.clone());
-                return orders.follow.push(owned.assignment(duty));
+                return self.orders.entry(node).or_default().follow(owned, duty);
             }
             Action::Unfollow(node) => {
                 owned.change_plan(|plan| plan.unfollow(node));
-                let dismissal = (owned.name().clone(), owned.owner.tenure().epoch.0);
-                return self.orders.entry(node).or_default().1.unfollow.push(dismissal);
+                return self.orders.entry(node).or_default().unfollow(owned);
             }
             Action::Promote(heir) => Some(heir),
             Action::Release if self.leaving >= MAX_RELEASES => {
@@ -435,58 +474,4 @@ fn note_attempt_to_leave(registry: &Registry, owned: &Owned, left: Result<(), Er
         tracing::debug!(namespace = %owned.name(), %error, "a namespace could not be given up");
         record.next_try = registry.context.host.now() + RETRY_PAUSE;
     }
-}
-
-/// `namespaces` has the namespace of each assignment in `orders`.
-async fn send(
-    registry: Arc<Registry>,
-    node: Incarnation,
-    namespaces: Vec<Arc<Owned>>,
-    orders: Orders,
-) {
-    let context = &registry.context;
-    let duties = Vec::from_iter(orders.follow.iter().map(|assignment| assignment.duty));
-    let asking = peer::ask(context, node, Message::Place(orders));
-    let Ok(Ok(Reply::Reports(reports))) = context.host.timeout(MAX_REPLY_TIME, asking).await else {
-        return;
-    };
-    let now = context.host.now();
-    for ((owned, duty), report) in namespaces.iter().zip(duties).zip(reports.replicas) {
-        owned.change_plan(|plan| plan.hear(node, duty, report, reports.load, now));
-    }
-}
-
-/// The follower's part: takes on what it has room for, and says how each is doing.
-pub(crate) fn obey(registry: &Arc<Registry>, Orders { follow, unfollow }: Orders) -> Reports {
-    let context = &registry.context;
-    let load = node_load(registry);
-    let is_closed =
-        matches!(node_state(registry, &context.cluster.view()), Node::Stopping | Node::Closed);
-    // Less than the limit, so that a follower which was just dropped is not taken on again at once.
-    let tail_bytes = (!context.memory.is_tight()).then(|| followed_tail_limit(registry) / 4 * 3);
-    let mut room = Room {
-        cache: context.cache.load(),
-        tail_bytes,
-        backlog_bytes: context.settings.backlog_memory_bytes,
-        is_busy: load.is_busy(),
-        is_closed,
-        warming_bytes: 0,
-    };
-    registry.followed.read().reserve(&mut room);
-    for (name, epoch) in unfollow {
-        registry.followed.write().dismiss(&name, epoch);
-    }
-    let consider = |offer: Assignment| {
-        // Held across the check, because a node that becomes the owner removes its follower only once.
-        let mut followed = registry.followed.write();
-        // The offer has come late, from an owner that this node has replaced.
-        if registry.serving(&offer.name).is_some() {
-            return None;
-        }
-        let (name, owner) = (offer.name.clone(), offer.set.owner);
-        followed.consider(offer, &mut room, context.host.now(), || {
-            start_follower(registry, name, owner)
-        })
-    };
-    Reports { load, replicas: follow.into_iter().map(consider).collect() }
 }

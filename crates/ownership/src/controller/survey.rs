@@ -52,7 +52,8 @@ pub(super) struct Surveyed {
 /// those that are at rest, and also says how many are open.
 pub(super) fn survey(registry: &Registry, view: &View, now: Instant) -> (Vec<Surveyed>, usize) {
     let (settings, memory) = (&registry.context.settings, &registry.context.memory);
-    let is_calm = !registry.is_stopping() && registry.context.cache.load().fullness() <= 1.0;
+    let is_calm =
+        !registry.is_stopping() && registry.context.cache.own_load().load.fullness() <= 1.0;
     // Only then does it matter which were used least recently.
     let lacks_room = registry.count() > registry.places.for_clients || memory.is_tight();
     let mut unranked = 0;

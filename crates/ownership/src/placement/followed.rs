@@ -1,14 +1,14 @@
 //! The namespaces that this node follows, and which offers it takes on.
 //!
-//! A follower is a convenience, so it gives way to the node's own namespaces: it is declined if the
-//! caches lack room, and given up if they overflow. The same goes for the memory of its tail. An assignment that its owner does not renew runs
-//! out, so a crash leaves nothing behind. Losing a follower costs only time.
+//! A follower is declined if the node lacks [room](super::room) for it, and given up once that is needed
+//! for something else. An assignment that its owner does not renew runs out, so a crash leaves nothing
+//! behind. Losing a follower costs only time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cache::Load;
+use freshet_cache::OwnLoad;
 use freshet_cluster::Incarnation;
 use freshet_host::Instant;
 use freshet_model::Name;
@@ -16,6 +16,7 @@ use freshet_namespace::Follower;
 use freshet_namespace::state::State;
 
 use super::messages::{Assignment, Duty, Report, Usage};
+use super::room::{Caches, Room};
 
 /// Several takeovers' worth, so that followers outlast their owner and the next one finds them.
 const KEPT_FOR: Duration = Duration::from_secs(10);
@@ -26,10 +27,6 @@ const NEEDED_FOR: Duration = Duration::from_millis(1500);
 /// How long a follower that stands in for an unfenced owner is kept without queries.
 const STAND_IN_KEPT_FOR: Duration = Duration::from_secs(60);
 const MAX_FOLLOWED: usize = 2048;
-/// A new follower may fill the caches to this share of the point at which it would be given up.
-const ACCEPTED_SHARE: f64 = 0.9;
-/// Warming takes cores and the link from queries. So a busy node takes on no standby while this much is warming.
-const MAX_WARMING_BYTES_IF_BUSY: u64 = 64 << 20;
 
 #[derive(Default)]
 pub(crate) struct Followed(BTreeMap<Name, Entry>);
@@ -57,77 +54,26 @@ impl Entry {
     }
 }
 
-/// What this node has to spare.
-#[derive(Clone, Copy)]
-pub(crate) struct Room {
-    pub cache: Load,
-    /// The memory for followers' tails. `None` while the node's memory is tight.
-    pub tail_bytes: Option<u64>,
-    /// The memory for all the node's backlogs.
-    pub backlog_bytes: u64,
-    pub is_busy: bool,
-    /// The node is stopping, unhealthy, or only routes.
-    pub is_closed: bool,
-    /// The size of the followers that are not ready yet.
-    pub warming_bytes: u64,
-}
-
-impl Room {
-    /// Whether a new follower fits. If so it is counted, for the sake of the next offer.
-    fn take(&mut self, offer: &Assignment) -> bool {
-        let mut cache = self.cache;
-        // A namespace that is hardly used makes no demand on the caches of whoever owns it.
-        if !offer.duty.is_heir() || offer.residency.is_in_use() {
-            cache.add(&offer.residency);
-        }
-        let must_wait =
-            offer.duty == Duty::Standby && self.warming_bytes >= MAX_WARMING_BYTES_IF_BUSY;
-        let lacks_cores = self.is_busy && (offer.duty == Duty::Load || must_wait);
-        let lacks_room = cache.fullness() > ACCEPTED_SHARE * max_fullness(offer);
-        let tail_bytes = self.tail_bytes.and_then(|bytes| bytes.checked_sub(offer.tail_bytes));
-        // An heir's tail is about to be a backlog, which has a pool of its own.
-        let lacks_memory = match offer.duty {
-            Duty::Load | Duty::Standby => tail_bytes.is_none(),
-            Duty::Heir => self.tail_bytes.is_none() || offer.tail_bytes > self.backlog_bytes,
-            Duty::LastResort => false,
-        };
-        let fits = !self.is_closed && !lacks_cores && !lacks_room && !lacks_memory;
-        if fits {
-            self.tail_bytes = self.tail_bytes.map(|_| tail_bytes.unwrap_or(0));
-            self.cache = cache;
-            self.warming_bytes = self.warming_bytes.saturating_add(offer.residency.bytes());
-        }
-        fits
-    }
-}
-
-/// How full the caches may be with this follower.
-fn max_fullness(assignment: &Assignment) -> f64 {
-    match assignment.duty {
-        Duty::Load | Duty::Standby => 1.0,
-        // Where every node overflows, a move must leave its heir less full than its owner was. So no
-        // series of moves leads back to where it began.
-        Duty::Heir => assignment.owner_fullness.max(1.0),
-        Duty::LastResort => f64::INFINITY,
-    }
-}
-
 /// An owner that has been replaced cannot renew what a later one has asked for.
 fn is_renewal(last: &Assignment, offer: &Assignment) -> bool {
     last.epoch <= offer.epoch
 }
 
-/// Of the `assigned` followers, each with when it was last wanted: those that have run out, and if the
-/// caches overflow, the one that does least for its size.
-fn unwanted<'a>(
-    assigned: impl Iterator<Item = (&'a Assignment, Instant)>,
-    cache: Load,
-    now: Instant,
-) -> Vec<Name> {
-    let (expired, current): (Vec<_>, Vec<_>) = assigned.partition(|(_, at)| now >= *at + KEPT_FOR);
-    let in_the_way = current.into_iter().filter(|(it, _)| cache.fullness() > max_fullness(it));
-    let least = in_the_way.min_by(|(a, _), (b, _)| a.density().total_cmp(&b.density()));
-    expired.into_iter().chain(least).map(|(it, _)| it.name.clone()).collect()
+/// Those of the `assigned` followers for which the `caches` have no room. Each kind yields to the kinds
+/// before it, and within a kind those go that do least for their size.
+fn in_the_way<'a>(assigned: impl Iterator<Item = &'a Assignment>, mut caches: Caches) -> Vec<Name> {
+    let kind = |it: &Assignment| (!it.duty.is_heir(), it.duty == Duty::Standby);
+    let mut assigned = Vec::from_iter(assigned);
+    assigned.sort_by(|a, b| kind(a).cmp(&kind(b)).then(b.density().total_cmp(&a.density())));
+    assigned.retain(|follower| {
+        let with_it = caches.with(follower);
+        let stays = with_it.can_keep(follower);
+        if stays {
+            caches = with_it;
+        }
+        !stays
+    });
+    assigned.into_iter().map(|it| it.name.clone()).collect()
 }
 
 impl Followed {
@@ -152,6 +98,7 @@ impl Followed {
     ) {
         if self.0.len() < MAX_FOLLOWED && !self.0.contains_key(name) {
             let follower = Arc::new(start());
+            follower.replica().count_as_followed();
             self.0.insert(
                 name.clone(),
                 Entry { follower, assignment, unfenced: None, usage: Usage::default() },
@@ -183,12 +130,10 @@ impl Followed {
         Some(self.0.remove(name)?.follower)
     }
 
-    /// Counts against `room` the followers that do not show in the caches' load yet.
+    /// Counts the followers against `room`.
     pub(crate) fn reserve(&self, room: &mut Room) {
-        let warming = self.0.values().filter(|entry| !entry.follower.is_ready());
-        for (assignment, _) in warming.filter_map(|entry| entry.assignment.as_ref()) {
-            room.cache.add(&assignment.residency);
-            room.warming_bytes = room.warming_bytes.saturating_add(assignment.residency.bytes());
+        for Entry { follower, assignment, .. } in self.0.values() {
+            assignment.iter().for_each(|(it, _)| room.count(it, follower.is_ready()));
         }
         room.tail_bytes = room.tail_bytes.map(|bytes| bytes.saturating_sub(self.tail_bytes()));
     }
@@ -227,7 +172,9 @@ impl Followed {
         start: impl FnOnce() -> Follower,
     ) -> Option<Report> {
         if self.assignment(&offer.name).is_none() {
-            if !room.take(&offer) {
+            if let Err(lack) = room.take(&offer) {
+                let labels = [("duty", offer.duty.label()), ("reason", lack.label())];
+                metrics::counter!("freshet_follower_declines_total", &labels).increment(1);
                 count_change("declined");
                 return None;
             }
@@ -250,31 +197,41 @@ impl Followed {
         }
     }
 
-    /// Brings the usage up to date, and gives the cores that the followers keep busy.
-    pub(crate) fn measure(&mut self, elapsed: Duration) -> f64 {
+    /// Brings the usage up to date, and gives that of all the followers together.
+    pub(crate) fn measure(&mut self, elapsed: Duration) -> Usage {
         for Entry { follower, usage, .. } in self.0.values_mut() {
             usage.add(follower.replica().take_activity(), elapsed);
         }
         metrics::gauge!("freshet_followed_namespaces").set(self.0.len() as f64);
-        self.0.values().map(|entry| entry.usage.cores).sum()
+        self.0.values().map(|entry| entry.usage).sum()
     }
 
-    /// Drops the followers that are [`unwanted`]. False if there was none to drop.
+    /// Drops the followers that have run out.
     ///
     /// A next owner renews nothing until it serves, which may take long. So a follower does not run
     /// out while it is waiting for one, or answers queries in its place.
-    pub(crate) fn drop_unwanted(&mut self, cache: Load, now: Instant) -> bool {
-        self.0.retain(|_, entry| !entry.is_idle_stand_in(now));
-        let assigned = self.0.values().filter_map(|Entry { follower, assignment, .. }| {
-            let (assignment, renewed) = assignment.as_ref()?;
+    pub(crate) fn drop_expired(&mut self, now: Instant) {
+        self.0.retain(|_, entry| {
+            let Entry { follower, assignment: Some((_, renewed)), .. } = entry else {
+                return !entry.is_idle_stand_in(now);
+            };
             let waited = follower.last_missed_owner().min(*renewed + MAX_WAIT_FOR_OWNER);
-            Some((assignment, waited.max(*renewed).max(follower.last_probed())))
+            let is_wanted = now < waited.max(*renewed).max(follower.last_probed()) + KEPT_FOR;
+            if !is_wanted {
+                count_change("dropped");
+            }
+            is_wanted
         });
-        let unwanted = unwanted(assigned, cache, now);
-        for name in &unwanted {
-            self.dismiss(name, u32::MAX);
+    }
+
+    /// Drops the followers that are [`in_the_way`], given the node's `own` demand on its caches.
+    pub(crate) fn make_room(&mut self, own: OwnLoad) {
+        let assigned = self.0.values().filter_map(|entry| Some(&entry.assignment.as_ref()?.0));
+        for name in in_the_way(assigned, Caches::new(own)) {
+            // Or its heat would hold the room for a while yet.
+            self.0.remove(&name).inspect(|entry| entry.follower.replica().give_way());
+            count_change("displaced");
         }
-        !unwanted.is_empty()
     }
 
     /// Whether an owner still asks for any of the followers.
@@ -290,105 +247,27 @@ fn count_change(kind: &'static str) {
 
 #[cfg(test)]
 mod tests {
-    use freshet_cache::Residency;
-    use freshet_cluster::RosterVersion;
-
-    use super::super::ReplicaSet;
+    use super::super::room::tests::{offer, own_load};
     use super::*;
 
-    fn offer(duty: Duty, row_bytes: u64, owner_fullness: f64) -> Assignment {
-        Assignment {
-            name: Name::new("a").unwrap(),
-            epoch: 1,
-            set: ReplicaSet::alone(Incarnation { admitted: RosterVersion(1), token: 0 }).into(),
-            demanded: 2,
-            usage: Usage::default(),
-            residency: Residency { row_bytes, heat: 100.0, ..Residency::default() },
-            duty,
-            owner_fullness,
-            tail_bytes: 10,
-        }
-    }
-
-    /// With a disk of 100 bytes.
-    fn room(used_bytes: u64) -> Room {
-        let mut cache = Load::default();
-        cache.disk.capacity_bytes = 100;
-        cache.disk.demand_bytes = used_bytes;
-        Room {
-            cache,
-            tail_bytes: Some(100),
-            backlog_bytes: 200,
-            is_busy: false,
-            is_closed: false,
-            warming_bytes: 0,
-        }
+    #[test]
+    fn an_owner_that_was_replaced_renews_nothing() {
+        let later = Assignment { epoch: 2, ..offer(Duty::Standby, 1, 0.0) };
+        assert!(is_renewal(&later, &later) && !is_renewal(&later, &offer(Duty::Standby, 1, 0.0)));
     }
 
     #[test]
-    fn an_offer_is_accepted_only_within_the_room_that_its_duty_allows() {
-        let table = [
-            (room(50), offer(Duty::Standby, 40, 0.0), true),
-            (room(50), offer(Duty::Standby, 41, 3.0), false),
-            (room(50), offer(Duty::Heir, 41, 1.0), false),
-            (room(50), offer(Duty::Heir, 100, 2.0), true),
-            (room(100), offer(Duty::Heir, 100, 2.0), false),
-            (room(500), offer(Duty::LastResort, 100, 0.0), true),
-            (Room { is_closed: true, ..room(0) }, offer(Duty::LastResort, 1, 0.0), false),
-            (Room { is_busy: true, ..room(0) }, offer(Duty::Load, 1, 0.0), false),
-            (Room { is_busy: true, ..room(0) }, offer(Duty::Standby, 1, 0.0), true),
-        ];
-        for (mut room, offer, fits) in table {
-            assert_eq!(room.take(&offer), fits, "{offer:?}");
-        }
-    }
-
-    #[test]
-    fn a_follower_whose_tail_does_not_fit_is_declined_unless_a_move_needs_it() {
-        let accepted = |tail_bytes| {
-            let duties = [Duty::Standby, Duty::Heir, Duty::LastResort];
-            duties.map(|duty| Room { tail_bytes, ..room(0) }.take(&offer(duty, 1, 0.0)))
+    fn standbys_make_way_first_and_followers_for_load_only_for_what_the_node_owns() {
+        let named = |(name, duty, bytes)| Assignment {
+            name: Name::new(name).unwrap(),
+            ..offer(duty, bytes, 0.0)
         };
-        assert_eq!(accepted(Some(10)), [true, true, true]);
-        assert_eq!(accepted(Some(9)), [false, true, true]);
-        assert_eq!(accepted(None), [false, false, true]);
-        assert!(!Room { backlog_bytes: 9, ..room(0) }.take(&offer(Duty::Heir, 1, 0.0)));
-    }
-
-    #[test]
-    fn a_busy_node_warms_one_large_follower_at_a_time() {
-        let accepted = |is_busy, duty| {
-            let mut room = Room { is_busy, ..room(0) };
-            room.cache.disk.capacity_bytes = 1 << 40;
-            [(); 3].map(|()| room.take(&offer(duty, 100 << 20, 0.0)))
-        };
-        assert_eq!(accepted(true, Duty::Standby), [true, false, false]);
-        assert_eq!(accepted(true, Duty::Load), [false; 3]);
-        assert_eq!(accepted(false, Duty::Standby), [true; 3]);
-        // Moves are paced by the node that they leave, and must be able to end.
-        assert_eq!(accepted(true, Duty::Heir), [true; 3]);
-    }
-
-    #[test]
-    fn a_follower_goes_when_its_owner_stops_asking_or_the_caches_overflow() {
-        let at = |seconds| Instant::after_boot(Duration::from_secs(seconds));
-        let a = Assignment { epoch: 2, ..offer(Duty::Standby, 1, 0.0) };
-        let b = Assignment { name: Name::new("b").unwrap(), ..offer(Duty::Standby, 1, 0.0) };
-        assert!(is_renewal(&a, &a) && !is_renewal(&a, &offer(Duty::Standby, 1, 0.0)));
-        let gone = |assigned: &[(&Assignment, Instant)], used_bytes, seconds| {
-            let names = unwanted(assigned.iter().copied(), room(used_bytes).cache, at(seconds));
+        let assigned = [("a", Duty::Standby, 20), ("b", Duty::Standby, 10), ("c", Duty::Load, 30)];
+        let assigned = assigned.map(named);
+        let gone = |used_bytes| {
+            let names = in_the_way(assigned.iter(), Caches::new(own_load(used_bytes)));
             String::from_iter(names.iter().map(Name::as_str))
         };
-        let both = [(&a, at(0)), (&b, at(5))];
-        assert_eq!(gone(&both, 99, 9), "");
-        assert_eq!(gone(&both, 99, 10), "a");
-        assert_eq!(gone(&both[1..], 99, 11), "");
-        assert_eq!(gone(&both[1..], 101, 11), "b");
-    }
-
-    #[test]
-    fn the_same_room_is_not_given_twice() {
-        let mut room = room(50);
-        assert_eq!([(); 2].map(|()| room.take(&offer(Duty::Standby, 30, 0.0))), [true, false]);
+        assert_eq!([10, 11, 70, 71].map(gone), ["", "a", "ba", "ca"]);
     }
 }

@@ -20,6 +20,10 @@ const SWAMPED_SEARCH_DELAY: Duration = Duration::from_millis(10);
 const REQUEST_WORK: Duration = Duration::from_micros(20);
 /// Rates are averaged over about this long, so that a burst changes nothing.
 const SMOOTHING: Duration = Duration::from_secs(3);
+/// Offered work is averaged over less, since queries may be refused until it shows.
+const OFFERED_SMOOTHING: Duration = Duration::from_millis(500);
+/// The few queries that are let in stand for at most so many each.
+const MAX_OFFERED_PER_QUERY: f64 = 32.0;
 
 /// The nodes that can answer a namespace's queries. It is only a hint for routers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,15 +63,21 @@ pub(crate) struct Assignment {
     /// The owner's epoch. A later owner's word outranks an earlier one's.
     pub epoch: u32,
     pub set: Arc<ReplicaSet>,
-    /// How many replicas the namespace's load calls for. The next owner starts from this.
+    /// How many replicas the namespace's use calls for. The next owner starts from this.
     pub demanded: usize,
+    /// How many of them are to share its load.
+    #[serde(default)]
+    pub for_load: usize,
     /// The use of all its replicas, which the next owner starts from too.
     pub usage: Usage,
     /// Its size, and the heat by which the follower's caches are to rank it.
     pub residency: Residency,
     pub duty: Duty,
-    /// See [`freshet_cache::Load::fullness`].
+    /// The [fullness](freshet_cache::Load::fullness) of its owner's caches, without followers.
     pub owner_fullness: f64,
+    /// The mean [strain](NodeLoad::strain) of the nodes that have its replicas.
+    #[serde(default)]
+    pub strain: f64,
     /// The memory that its tail takes.
     #[serde(default)]
     pub tail_bytes: u64,
@@ -87,7 +97,7 @@ pub(crate) fn density(residency: &Residency) -> f64 {
 /// What a follower is wanted for, which decides how readily it declines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Duty {
-    /// Only for its cores.
+    /// To share the load.
     Load,
     /// In case the owner fails, or because the namespace is pinned.
     Standby,
@@ -101,6 +111,14 @@ impl Duty {
     pub fn is_heir(self) -> bool {
         matches!(self, Self::Heir | Self::LastResort)
     }
+
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Load => "load",
+            Self::Standby => "standby",
+            Self::Heir | Self::LastResort => "heir",
+        }
+    }
 }
 
 /// All that one owner's tick has to say to one node.
@@ -109,6 +127,9 @@ pub(crate) struct Orders {
     pub follow: Vec<Assignment>,
     /// Each with the owner's epoch.
     pub unfollow: Vec<(Name, u32)>,
+    /// Namespaces that may soon need another follower. How much has the node cached of each?
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inquiries: Vec<Name>,
 }
 
 /// How busy a node is.
@@ -118,11 +139,19 @@ pub(crate) struct NodeLoad {
     pub search_delay: Duration,
     /// The cores that all its replicas keep busy.
     pub cores: f64,
+    /// Those that their queries [would](Offered).
+    #[serde(default)]
+    pub offered_cores: f64,
     /// Its threads for searching.
     pub threads: usize,
 }
 
 impl NodeLoad {
+    /// The work that it is offered, over its threads.
+    pub fn strain(&self) -> f64 {
+        self.offered_cores / self.threads.max(1) as f64
+    }
+
     pub fn is_busy(&self) -> bool {
         self.search_delay >= BUSY_SEARCH_DELAY
     }
@@ -148,17 +177,46 @@ pub(crate) struct Usage {
     pub requests_per_second: f64,
     /// The cores that it keeps busy.
     pub cores: f64,
+    #[serde(default)]
+    pub offered: Offered,
+}
+
+/// The queries that a replica is offered, whether it answers or refuses them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Offered {
+    pub queries_per_second: f64,
+    /// The cores that answering them all would keep busy.
+    pub cores: f64,
 }
 
 impl Usage {
     /// Averages in what the replica has done in the last `elapsed`.
     pub fn add(&mut self, activity: Activity, elapsed: Duration) {
-        let requests = activity.requests as f64;
-        let work = activity.searching.as_secs_f64() + REQUEST_WORK.as_secs_f64() * requests;
-        let span = (SMOOTHING + elapsed).as_secs_f64();
-        let smooth = |rate: f64, amount: f64| (rate * SMOOTHING.as_secs_f64() + amount) / span;
-        self.requests_per_second = smooth(self.requests_per_second, requests);
-        self.cores = smooth(self.cores, work);
+        let smooth = |rate: &mut f64, amount: f64, over: Duration| {
+            *rate = (*rate * over.as_secs_f64() + amount) / (over + elapsed).as_secs_f64();
+        };
+        let work =
+            |requests| activity.searching.as_secs_f64() + REQUEST_WORK.as_secs_f64() * requests;
+        let (requests, begun) = (activity.requests as f64, activity.queries as f64);
+        smooth(&mut self.requests_per_second, requests, SMOOTHING);
+        smooth(&mut self.cores, work(requests), SMOOTHING);
+        let offered = begun + activity.refusals as f64;
+        let offered_per_query = (offered / begun.max(1.0)).clamp(1.0, MAX_OFFERED_PER_QUERY);
+        smooth(&mut self.offered.queries_per_second, offered, OFFERED_SMOOTHING);
+        smooth(&mut self.offered.cores, work(begun) * offered_per_query, OFFERED_SMOOTHING);
+    }
+}
+
+impl std::iter::Sum for Usage {
+    fn sum<I: Iterator<Item = Self>>(usages: I) -> Self {
+        usages.fold(Self::default(), |sum, it| Self {
+            requests_per_second: sum.requests_per_second + it.requests_per_second,
+            cores: sum.cores + it.cores,
+            offered: Offered {
+                queries_per_second: sum.offered.queries_per_second + it.offered.queries_per_second,
+                cores: sum.offered.cores + it.offered.cores,
+            },
+        })
     }
 }
 
@@ -168,4 +226,25 @@ pub(crate) struct Reports {
     pub load: NodeLoad,
     /// One for each assignment, in order. `None` declines it.
     pub replicas: Vec<Option<Report>>,
+    /// One for each inquiry, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cached_bytes: Vec<u64>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refused_queries_are_offered_work_and_writes_are_not() {
+        let offered_cores = |requests, refusals| {
+            let (mut usage, searching) = (Usage::default(), Duration::from_millis(98));
+            let activity =
+                Activity { requests, queries: 100, refusals, searching, is_searching: false };
+            (0..20).for_each(|_| usage.add(activity, Duration::from_secs(1)));
+            (usage.offered.cores * 100.0).round() / 100.0
+        };
+        let offers = [offered_cores(100, 0), offered_cores(9_000, 0), offered_cores(9_000, 1_900)];
+        assert_eq!(offers, [0.1, 0.1, 2.0]);
+    }
 }

@@ -6,7 +6,7 @@
 //! once it is warm, so a move needs no machinery of its own.
 //!
 //! An owner only *offers* a namespace. The other node keeps the account of its own room, and may
-//! decline ([`followed`]). The owner's [`Plan`] remembers the replies.
+//! decline ([`room`]). The owner's [`Plan`] remembers the replies.
 //!
 //! No choice here can make an answer wrong. A follower proves each of its answers fresh by itself,
 //! and a release or a handover is safe at any time.
@@ -17,12 +17,16 @@ mod entrances;
 mod followed;
 mod messages;
 mod plan;
+mod room;
 mod standby;
 
-pub(crate) use self::decide::{Action, Condition, Facts, Node, Peer, Rank, Recency, decide};
+pub(crate) use self::decide::{
+    Action, Condition, Facts, Node, Peer, Rank, Recency, Standing, decide,
+};
 pub(crate) use self::entrances::Entrances;
-pub(crate) use self::followed::{Followed, Room};
+pub(crate) use self::followed::Followed;
 pub(crate) use self::messages::{Assignment, Duty, NodeLoad, Orders, Reports, Usage, density};
 pub use self::messages::{BUSY_SEARCH_DELAY, ReplicaSet};
 pub(crate) use self::plan::Plan;
+pub(crate) use self::room::{Caches, Room};
 pub(crate) use self::standby::{StandbyCopy, Told, choose_holders};

@@ -27,6 +27,13 @@ const REPLACE_AFTER: Duration = Duration::from_secs(15);
 const URGENT_FOR: Duration = Duration::from_secs(10);
 /// A namespace that keeps this many cores busy may need its followers' at any moment.
 const HEAVY_CORES: f64 = 0.25;
+/// While it lacks replicas, other nodes are asked this often how busy they are.
+const INQUIRE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A node that has it all cached, or follows it already, counts for this much less [strain](NodeLoad::strain).
+const CACHED_BONUS: f64 = 0.05;
+const FOLLOWING_BONUS: f64 = 0.1;
+/// A node that has not said how busy it is counts as full.
+const UNKNOWN_STRAIN: f64 = 1.0;
 
 #[derive(Clone, Default)]
 pub(crate) struct Plan {
@@ -34,6 +41,9 @@ pub(crate) struct Plan {
     followers: BTreeMap<Incarnation, Follower>,
     /// Who has declined or failed, and until when that stands.
     refusals: BTreeMap<Incarnation, (Standing, Instant)>,
+    /// The [cost](Self::cost) of the other nodes that have answered an inquiry.
+    prospects: BTreeMap<Incarnation, f64>,
+    next_inquiry: Instant,
     shares_load: bool,
     /// When a node that had a replica last left, or began to.
     last_loss: Option<Instant>,
@@ -65,11 +75,13 @@ impl Follower {
 impl Plan {
     /// Carries on from the last owner, so that a change of owner drops no replica.
     pub fn inherit(last: &Assignment, me: Incarnation, now: Instant) -> Self {
-        let mut plan = Self { demand: Demand::new(last.demanded), ..Self::default() };
-        plan.shares_load = last.set.shares_load;
+        let shares_load = last.set.shares_load;
+        let demand = Demand::new(last.demanded, last.for_load);
+        let mut plan = Self { demand, shares_load, ..Self::default() };
+        let duty = plan.usual_duty();
         for node in last.set.nodes().filter(|node| *node != me) {
             let report = Report { is_ready: node != last.set.owner, ..Report::default() };
-            plan.followers.insert(node, Follower::new(Some(report), now));
+            plan.followers.insert(node, Follower { duty, ..Follower::new(Some(report), now) });
         }
         plan
     }
@@ -78,24 +90,29 @@ impl Plan {
     pub(crate) fn update_demand(
         &mut self,
         own: (Usage, NodeLoad),
-        pinned: usize,
+        (bytes, pinned): (u64, usize),
         nodes: usize,
         steady_rate: f64,
         now: Instant,
     ) {
         self.own = own;
-        let mut load = Load { nodes, ..Load::default() };
-        for (usage, node) in self.ready_replicas() {
-            load.relative_rate += usage.requests_per_second / steady_rate;
-            load.cores += usage.cores;
-            load.node_cores += node.cores;
-            load.node_threads += node.threads;
-            load.ready_replicas += 1;
-            load.busy_replicas += usize::from(node.is_busy());
-            load.swamped_replicas += usize::from(node.is_swamped());
-        }
+        let (usage, ready_replicas) = (self.usage(), self.ready_replicas().count());
+        let threads_each = self.threads() as f64 / ready_replicas as f64;
+        let load = Load {
+            relative_rate: usage.requests_per_second / steady_rate,
+            queries_per_second: usage.offered.queries_per_second,
+            share_of_threads: usage.offered.cores / threads_each.max(1.0),
+            bytes,
+            ready_replicas,
+            nodes,
+        };
+        let before = self.for_load();
         self.demand.update(&load, now);
-        self.shares_load = self.demand.replicas() > 2 || pinned > 1;
+        if self.for_load() > before {
+            // A node that had no room for a standby may have some for this.
+            self.refusals.retain(|_, (standing, _)| *standing != Standing::Declined);
+        }
+        self.shares_load = self.for_load() > 1 || pinned > 1;
     }
 
     /// Forgets the followers that have gone or failed. `weight` is a node's, if it is a member.
@@ -106,6 +123,7 @@ impl Plan {
         now: Instant,
     ) {
         self.refusals.retain(|_, (_, until)| now < *until);
+        self.prospects.retain(|_, _| now < self.next_inquiry + ASK_AGAIN_AFTER);
         let max_warming = MAX_WARMING + Duration::from_secs(bytes / MIN_WARMING_BYTES_PER_SECOND);
         self.followers.retain(|node, follower| {
             if weight(*node).is_none_or(|weight| weight == 0) {
@@ -133,19 +151,43 @@ impl Plan {
         }
     }
 
-    pub(crate) fn awaits_lost_follower(&self, now: Instant) -> bool {
-        !self.needs_cores(now) && self.last_loss.is_some_and(|loss| now - loss < REPLACE_AFTER)
+    /// How poor a choice `node` is for sharing the load. One that has been chosen stays so.
+    pub(crate) fn cost(&self, node: Incarnation) -> f64 {
+        match self.followers.get(&node) {
+            Some(follower) if follower.duty == Duty::Load => f64::NEG_INFINITY,
+            Some(follower) => follower.load.strain() - FOLLOWING_BONUS,
+            None => self.prospects.get(&node).copied().unwrap_or(UNKNOWN_STRAIN),
+        }
     }
 
-    fn needs_cores(&self, now: Instant) -> bool {
-        self.shares_load || self.demand.is_overloaded(now) || self.usage().cores >= HEAVY_CORES
+    /// Whether to ask other nodes now what they would cost, which then counts as done.
+    pub(crate) fn take_turn_to_inquire(&mut self, now: Instant) -> bool {
+        let is_looking = self.demand.is_short() || 1 + self.followers.len() < self.for_load();
+        let is_due = is_looking && now >= self.next_inquiry;
+        if is_due {
+            self.next_inquiry = now + INQUIRE_AGAIN_AFTER;
+        }
+        is_due
+    }
+
+    /// Takes in the reply to an inquiry, from a node that has this share of the namespace cached.
+    pub(crate) fn hear_prospect(&mut self, node: Incarnation, load: NodeLoad, cached_share: f64) {
+        self.prospects.insert(node, load.strain() - CACHED_BONUS * cached_share.min(1.0));
+    }
+
+    pub(crate) fn awaits_lost_follower(&self, now: Instant) -> bool {
+        !self.needs_cores() && self.last_loss.is_some_and(|loss| now - loss < REPLACE_AFTER)
+    }
+
+    fn needs_cores(&self) -> bool {
+        self.shares_load || self.usage().cores >= HEAVY_CORES
     }
 
     /// Whether queries may be waiting for its next step: to ask for followers, or to hear that they are ready.
     pub(crate) fn is_urgent(&self, now: Instant) -> bool {
         let is_coming = |it: &Follower| !it.is_ready() && now - it.last_ready < URGENT_FOR;
         self.demand.is_about_to_grow()
-            || self.followers.values().any(is_coming) && self.needs_cores(now)
+            || self.followers.values().any(is_coming) && self.needs_cores()
     }
 
     /// Notes that `node` is being asked to follow, and gives the duty to ask for. A last resort
@@ -204,12 +246,29 @@ impl Plan {
         self.demand.replicas()
     }
 
+    /// Those of them that its load calls for.
+    pub fn for_load(&self) -> usize {
+        self.demand.for_load()
+    }
+
+    /// That of a follower which is no heir, until the next tick says otherwise.
+    pub fn usual_duty(&self) -> Duty {
+        if self.for_load() > 1 { Duty::Load } else { Duty::Standby }
+    }
+
     /// Of all the ready replicas together.
     pub fn usage(&self) -> Usage {
-        self.ready_replicas().fold(Usage::default(), |sum, (usage, _)| Usage {
-            requests_per_second: sum.requests_per_second + usage.requests_per_second,
-            cores: sum.cores + usage.cores,
-        })
+        self.ready_replicas().map(|(usage, _)| usage).sum()
+    }
+
+    /// The [strain](NodeLoad::strain) of their nodes together.
+    pub fn strain(&self) -> f64 {
+        let offered_cores = self.ready_replicas().map(|(_, node)| node.offered_cores).sum();
+        NodeLoad { offered_cores, threads: self.threads(), ..NodeLoad::default() }.strain()
+    }
+
+    fn threads(&self) -> usize {
+        self.ready_replicas().map(|(_, node)| node.threads).sum()
     }
 
     pub fn set(&self, owner: Incarnation) -> ReplicaSet {
@@ -219,11 +278,10 @@ impl Plan {
     }
 
     pub fn status(&self, wall_time: i64) -> PinningStatus {
-        let threads: usize = self.ready_replicas().map(|(_, node)| node.threads).sum();
         PinningStatus {
             replicas: 1 + self.followers.len(),
             ready_replicas: self.ready_replicas().count(),
-            utilization: (self.usage().cores / threads.max(1) as f64).min(1.0),
+            utilization: (self.usage().cores / self.threads().max(1) as f64).min(1.0),
             updated_at: wall_time,
         }
     }

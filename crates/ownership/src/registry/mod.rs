@@ -45,7 +45,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 
 use crate::inventory::{Finding, Inventory};
-use crate::placement::{Assignment, Entrances, Followed};
+use crate::placement::{Assignment, Entrances, Followed, Usage};
 use crate::registry::early_claim::{EarlyClaim, Read};
 use crate::registry::intent::{Creation, Intent};
 use crate::registry::listing_check::Lister;
@@ -98,8 +98,8 @@ pub(crate) struct Registry {
     pub followers: Followers,
     pub entrances: Mutex<Entrances>,
     is_stopping: AtomicBool,
-    /// The cores that all the replicas here keep busy.
-    pub busy_cores: Mutex<f64>,
+    /// That of all the replicas here.
+    pub usage: Mutex<Usage>,
     pub prepared: Prepared<Arrival>,
     pub successors: Successors,
     pub passed_on: PassedOn,
@@ -130,7 +130,7 @@ impl Registry {
             held: RwLock::default(),
             followed: RwLock::default(),
             is_stopping: AtomicBool::new(false),
-            busy_cores: Mutex::default(),
+            usage: Mutex::default(),
             prepared: Prepared::default(),
             successors: Successors::default(),
             passed_on: PassedOn::default(),

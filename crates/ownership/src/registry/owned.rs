@@ -67,6 +67,8 @@ impl Owned {
     pub fn new(owner: Owner, inherited: Option<Assignment>) -> Self {
         let (me, now) = (owner.tenure().incarnation, owner.replica().context().host.now());
         let usage = inherited.as_ref().map_or_else(Usage::default, |last| last.usage);
+        // The followers report their own shares of that, which would otherwise count twice.
+        let usage = Usage { offered: Default::default(), ..usage };
         let record = Mutex::new(Record { usage, ..Record::default() });
         let owned = Self {
             owner,
@@ -105,10 +107,12 @@ impl Owned {
             epoch: tenure.epoch.0,
             set: Arc::new(plan.set(tenure.incarnation)),
             demanded: plan.demanded(),
+            for_load: plan.for_load(),
             residency: self.owner.replica().residency(),
             usage: plan.usage(),
             duty,
-            owner_fullness: self.owner.replica().context().cache.load().fullness(),
+            owner_fullness: self.owner.replica().context().cache.own_load().load.fullness(),
+            strain: plan.strain(),
             tail_bytes: self.owner.replica().read(|state| state.tail_resident_bytes()).unwrap_or(0),
         }
     }

@@ -59,6 +59,11 @@ impl Gate {
         is_refused.then(|| self.advise(query, too_many_queries().into(), now))
     }
 
+    /// How many queries like `request` were refused for their replicas' sake since this was last asked.
+    pub(crate) fn take_refusals(&self, request: &Request, now: Instant) -> u16 {
+        self.refusals.take_untold(request.tenant, &request.name, now)
+    }
+
     /// See [`Door::note_other`].
     pub(crate) fn note_other(&self, request: &Request, unread: usize) {
         self.door.note_other(request.tenant, unread);

@@ -434,6 +434,10 @@ impl Machine for Admission {
         self.machine.thread_time()
     }
 
+    fn process_time(&self) -> Duration {
+        self.machine.process_time()
+    }
+
     fn wall_time(&self) -> i64 {
         self.machine.wall_time()
     }

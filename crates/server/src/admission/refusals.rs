@@ -5,6 +5,8 @@
 //! passes on, and each answer raises it, until the owner refuses about one in six.
 //!
 //! Resends give way to first attempts. Each is late already.
+//!
+//! The next query that passes says how many did not, since replicas and caches go by what is offered.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -42,6 +44,8 @@ struct Throttle {
     passed: f32,
     /// A query passes when this reaches one.
     credit: f32,
+    /// The queries that were refused here, and that no replica has been told of.
+    untold: u16,
     /// When the client that was last refused by the owner has been told to come back.
     ends: Instant,
 }
@@ -77,9 +81,14 @@ impl Refusals {
             let exponent = if is_resend { RESEND_EXPONENT } else { 1 };
             let credit = throttle.credit + throttle.passed.powi(exponent);
             throttle.credit = credit.fract();
+            throttle.untold = throttle.untold.saturating_add((credit < 1.0).into());
             credit < 1.0
         });
         refuses == Some(true)
+    }
+
+    pub(crate) fn take_untold(&self, tenant: Tenant, name: &Name, now: Instant) -> u16 {
+        self.with_throttle(tenant, name, now, |it| std::mem::take(&mut it.untold)).unwrap_or(0)
     }
 
     fn with_throttle<T>(

@@ -144,9 +144,14 @@ impl Owner {
             Ok(reply) => Outcome::Replied(reply),
             Err(failure) => failure.into(),
         };
+        let mut refusals = attempt.refusals.map_or(0, |count| u64::from(count.get()));
         // Refusals carry it too, since an overloaded owner may send little else.
         if let (Operation::Query, Outcome::Replied(reply)) = (request.operation, &mut outcome) {
             reply.news = self.news(&work);
+            refusals += u64::from(reply.status == 429);
+        }
+        if refusals > 0 {
+            self.namespaces.note_refusals(&request.name, refusals);
         }
         outcome
     }

@@ -396,6 +396,7 @@ impl Router {
             unwatched_until: may_be_held
                 .then(|| self.unwatched_until(target.node, progress))
                 .flatten(),
+            refusals: self.gate.take_refusals(request, now).try_into().ok(),
             waited: now - progress.received,
             time_left: progress.deadline - now,
         };

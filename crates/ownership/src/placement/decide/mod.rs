@@ -20,8 +20,10 @@ pub(crate) struct Facts<'a> {
     /// The other nodes that take namespaces, in placement's order, and then any other follower.
     pub peers: &'a [Peer<'a>],
     pub zone: Option<&'a str>,
-    /// How many replicas its load calls for, this one included.
+    /// How many replicas its use calls for, this one included.
     pub demanded: usize,
+    /// How many of those are to share its load. Any other is in case this node fails.
+    pub for_load: usize,
     /// How many the user asked for, or zero.
     pub pinned: usize,
     /// It lost a follower a moment ago, and can do without until that node is back.
@@ -42,6 +44,8 @@ pub(crate) struct Peer<'a> {
     pub zone: Option<&'a str>,
     pub rank: Rank,
     pub standing: Standing,
+    /// The lower, the better it could share the load.
+    pub cost: f64,
 }
 
 /// How placement ranks a peer against this node.
@@ -134,7 +138,8 @@ pub(crate) fn decide(facts: &Facts) -> Vec<Action> {
     for peer in facts.peers.iter().filter(|it| it.standing >= Standing::Warming && !is_chosen(it)) {
         // A follower that is being replaced stays until its replacement is ready.
         if is_any_warming && peer.standing >= Standing::Ready {
-            actions.push(Action::Follow(peer.node, Duty::Standby));
+            let duty = if facts.for_load > 1 { Duty::Load } else { Duty::Standby };
+            actions.push(Action::Follow(peer.node, duty));
         } else {
             actions.push(Action::Unfollow(peer.node));
         }
@@ -177,9 +182,9 @@ fn choose_heir<'a>(facts: &Facts<'a>) -> Option<(Peer<'a>, Duty)> {
     Some((*last_resort, Duty::LastResort))
 }
 
-/// The first is the heir, or else the node that would take the namespace over, so that a takeover
-/// finds it warm. If that is in our zone, one in another zone is added. The rest go by rank, except
-/// that a node which already follows is kept, since a new one would have to warm up.
+/// The first is the heir, if there is one. Then come the nodes that can best share the load. Then, as standbys,
+/// the node that would take the namespace over, one in another zone, and as many as a pin asks for.
+/// Among equals a node which already follows is kept, since a new one would have to warm up.
 fn choose_followers<'a>(
     facts: &Facts<'a>,
     heir: Option<(Peer<'a>, Duty)>,
@@ -193,10 +198,24 @@ fn choose_followers<'a>(
     let is_available = |peer: &&Peer| peer.rank != Rank::Unranked && peer.standing >= least;
     let mut others = Vec::from_iter(facts.peers.iter().filter(is_available).copied());
     others.retain(|peer| heir.is_none_or(|(heir, _)| heir.node != peer.node));
-    if chosen.is_empty() && !others.is_empty() {
-        chosen.push((others.remove(0), Duty::Standby));
-    }
+    let successor = others.first().map(|peer| peer.node).filter(|_| heir.is_none());
     others.sort_by_key(|peer| peer.standing == Standing::NotAsked);
+
+    let mut by_cost = others.clone();
+    by_cost.sort_by(|a, b| a.cost.total_cmp(&b.cost));
+    // An heir that is only being asked must not take the place of one that is warming.
+    let sharing = 1 + chosen.iter().filter(|(heir, _)| heir.standing >= Standing::Ready).count();
+    by_cost.truncate(facts.for_load.saturating_sub(sharing));
+    others.retain(|peer| by_cost.iter().all(|it| it.node != peer.node));
+    chosen.extend(by_cost.into_iter().map(|peer| (peer, Duty::Load)));
+
+    // In place of the true successor, any follower is as good as the next in rank.
+    let is_first = facts.peers.first().is_some_and(|peer| Some(peer.node) == successor);
+    if (chosen.is_empty() || is_first)
+        && let Some(index) = others.iter().position(|peer| Some(peer.node) == successor)
+    {
+        chosen.push((others.remove(index), Duty::Standby));
+    }
 
     let is_elsewhere = |peer: &Peer| peer.zone.is_some() && peer.zone != facts.zone;
     if !chosen.iter().any(|(peer, _)| is_elsewhere(peer))
@@ -204,9 +223,7 @@ fn choose_followers<'a>(
     {
         chosen.push((others.remove(index), Duty::Standby));
     }
-    for peer in others.into_iter().take((replicas - 1).saturating_sub(chosen.len())) {
-        let is_pinned = chosen.len() + 1 < facts.pinned;
-        chosen.push((peer, if is_pinned { Duty::Standby } else { Duty::Load }));
-    }
+    others.truncate((replicas - 1).saturating_sub(chosen.len()));
+    chosen.extend(others.into_iter().map(|peer| (peer, Duty::Standby)));
     chosen
 }

@@ -148,6 +148,10 @@ impl Machine for Searching {
         self.machine.thread_time()
     }
 
+    fn process_time(&self) -> Duration {
+        self.machine.process_time()
+    }
+
     fn wall_time(&self) -> i64 {
         self.machine.wall_time()
     }
