@@ -19,7 +19,7 @@ fn peer(number: usize, word: &str) -> Peer<'static> {
         _ => Standing::NotAsked,
     };
     let node = Incarnation { admitted: RosterVersion(1), token: number as u64 };
-    Peer { node, zone: word.ends_with('*').then_some("west"), rank, standing }
+    Peer { node, zone: word.ends_with('*').then_some("west"), rank, standing, cost: 0.0 }
 }
 
 #[track_caller]
@@ -44,6 +44,10 @@ fn on(node: Node) -> Facts<'static> {
 
 fn demanding(demanded: usize) -> Facts<'static> {
     Facts { demanded, ..Facts::default() }
+}
+
+fn sharing(for_load: usize) -> Facts<'static> {
+    Facts { for_load, ..demanding(for_load) }
 }
 
 #[test]
@@ -109,8 +113,17 @@ fn a_namespace_that_is_unused_or_damaged_is_released_and_never_moved() {
 fn the_next_owner_always_follows_and_other_followers_are_kept() {
     check(demanding(1), &[("-ready", "Unfollow 1")]);
     check(demanding(2), &[("- -", "Standby 1"), ("-declined -", "Standby 2"), ("", "")]);
-    check(demanding(4), &[("- - - -ready", "Standby 1, Load 4, Load 2"), ("-", "Standby 1")]);
-    check(Facts { pinned: 3, ..demanding(4) }, &[("- - - -", "Standby 1, Standby 2, Load 3")]);
+    check(sharing(4), &[("- - - -ready", "Load 4, Load 1, Load 2"), ("-", "Load 1")]);
+    check(sharing(2), &[("- -ready", "Load 2, Standby 1"), ("-declined - -ready", "Load 3")]);
+    check(Facts { pinned: 4, ..sharing(2) }, &[("- - - -", "Load 1, Standby 2, Standby 3")]);
+}
+
+#[test]
+fn a_load_is_shared_with_the_nodes_that_cost_least() {
+    let costs = [0.2, 0.9, 0.1, 0.5].into_iter().zip(1..);
+    let peers = Vec::from_iter(costs.map(|(cost, number)| Peer { cost, ..peer(number, "-") }));
+    let follows = |index: usize| Action::Follow(peers[index].node, Duty::Load);
+    assert_eq!(decide(&Facts { peers: &peers, ..sharing(3) }), [2, 0].map(follows));
 }
 
 #[test]
