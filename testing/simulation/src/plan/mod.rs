@@ -50,6 +50,8 @@ pub struct Plan {
     pub cache_bytes: u64,
     /// Whether nodes have a cache disk.
     pub has_disks: bool,
+    /// The size of each, unless it is drawn.
+    pub disk_bytes: Option<u64>,
     /// What a process may be started with, in place of the settings above.
     pub(crate) other_setups: Vec<Setup>,
     /// Every machine's temper, but for its clock.
@@ -114,6 +116,7 @@ impl Default for Plan {
             settings: Settings::default(),
             cache_bytes: 64 << 20,
             has_disks: true,
+            disk_bytes: None,
             other_setups: Vec::new(),
             temper: Temper::default(),
             clock_rates: vec![1.0],

@@ -32,18 +32,34 @@ struct State {
     usage: Bytes,
     stalled_until: Option<Instant>,
     failing_until: Option<Instant>,
+    /// If it is slow: the least time between two calls, and when it is free for the next.
+    pace: Option<(Duration, Instant)>,
 }
 
 impl CacheDisk {
     /// An empty disk.
     pub fn new(world: &Arc<World>) -> Arc<Self> {
-        let capacity_bytes = world.dice.pick(&CAPACITIES_BYTES);
+        Self::with_capacity(world, world.dice.pick(&CAPACITIES_BYTES))
+    }
+
+    /// The same, of a given size.
+    pub fn with_capacity(world: &Arc<World>, capacity_bytes: u64) -> Arc<Self> {
         Arc::new(Self { world: world.clone(), capacity_bytes, state: Arc::default() })
     }
 
     /// Loses everything.
     pub fn wipe(&self) {
         self.state.lock().files.clear();
+    }
+
+    /// From now on it serves one call at a time, each of which takes `time`.
+    pub fn slow_down(&self, time: Duration) {
+        self.state.lock().pace = Some((time, Instant::now()));
+    }
+
+    /// Whether it has been [slowed down](Self::slow_down).
+    pub fn is_slow(&self) -> bool {
+        self.state.lock().pace.is_some()
     }
 
     /// The files that it holds.
@@ -88,7 +104,11 @@ impl CacheDisk {
     /// Takes as long as one call does, and says whether the call works.
     async fn call(&self) -> io::Result<()> {
         sleep(self.world.dice.span(ms(10))).await;
-        let stalled_until = self.state.lock().stalled_until;
+        let turn = self.state.lock().pace.as_mut().map(|(time, free_at)| {
+            *free_at = Instant::now().max(*free_at) + *time;
+            *free_at
+        });
+        let stalled_until = self.state.lock().stalled_until.max(turn);
         sleep_until(stalled_until.unwrap_or_else(Instant::now)).await;
         match self.state.lock().failing_until {
             Some(until) if Instant::now() < until => Err(io::Error::other("the disk is failing")),
@@ -119,7 +139,7 @@ impl Disk for CacheDisk {
 
     fn read_in_place(&self, reads: &[Read]) -> Option<Vec<Option<Accepted>>> {
         // Half of the time it gives up, as a real disk does when the drive is slow.
-        (self.world.dice.within(0..=1) == 0).then(|| self.contents(reads))
+        (self.world.dice.within(0..=1) == 0 && !self.is_slow()).then(|| self.contents(reads))
     }
 
     async fn create(&self, file: &FileName) -> io::Result<Box<dyn NewFile>> {

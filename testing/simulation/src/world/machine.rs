@@ -70,6 +70,19 @@ struct State {
     tasks: BTreeMap<u64, AbortHandle>,
     parked: Vec<Waker>,
     polls: (Duration, u32),
+    core: Option<Core>,
+}
+
+/// The one core of a machine on which searches take time.
+#[derive(Default)]
+struct Core {
+    search_time: Duration,
+    /// The share of its time that the process gets.
+    share: f64,
+    free_at: Duration,
+    /// The processor time so far, and that of the search which is about to read it for the first time.
+    used: Duration,
+    pending: Duration,
 }
 
 /// Keeps a process paused.
@@ -141,6 +154,21 @@ impl Computer {
         self.state.lock().wall_error_ms = milliseconds;
     }
 
+    /// From now on searches take turns at one core, of which the process gets this `share`. Each needs `search_time`.
+    pub fn limit_searches(&self, search_time: Duration, share: f64) {
+        let core = &mut self.state.lock().core;
+        *core = Some(Core { search_time, share, ..core.take().unwrap_or_default() });
+    }
+
+    /// When the core will be free for one more search, if there is such a core.
+    fn book_core(&self) -> Option<Duration> {
+        let mut state = self.state.lock();
+        let core = state.core.as_mut()?;
+        let start = core.free_at.max(self.world.now());
+        core.free_at = start + core.search_time.div_f64(core.share);
+        Some(start)
+    }
+
     /// Ready once the task may run: the process is not paused, and the task has had its wait.
     fn poll_turn(&self, delay: &mut Option<Pin<Box<Sleep>>>, context: &mut Context) -> Poll<()> {
         let dice = &self.world.dice;
@@ -171,6 +199,18 @@ impl Machine for Computer {
         let state = self.state.lock();
         let counted = state.frozen_since.unwrap_or(self.world.now()) - state.lost_time;
         Instant::after_boot(self.uptime_at_start + counted.mul_f64(self.temper.clock_rate))
+    }
+
+    fn thread_time(&self) -> Duration {
+        let used = self.state.lock().core.as_mut().map(|core| {
+            let after = core.used + std::mem::take(&mut core.pending);
+            std::mem::replace(&mut core.used, after)
+        });
+        used.unwrap_or_else(|| self.now() - Instant::default())
+    }
+
+    fn process_time(&self) -> Duration {
+        self.state.lock().core.as_ref().map_or(Duration::ZERO, |core| core.used)
     }
 
     fn wall_time(&self) -> i64 {
@@ -215,6 +255,16 @@ impl Machine for Computer {
     }
 
     fn compute(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
+        if !matches!(lane, Lane::Write | Lane::Background)
+            && let Some(start) = self.book_core()
+        {
+            let this = self.arc();
+            return self.spawn(Box::pin(async move {
+                tokio::time::sleep(start.saturating_sub(this.world.now())).await;
+                this.state.lock().core.iter_mut().for_each(|it| it.pending = it.search_time);
+                work();
+            }));
+        }
         let factor = if lane == Lane::Background { 10 } else { 1 };
         let duration = self.world.dice.span(self.temper.longest_computation * factor);
         self.spawn(Box::pin(async move {
