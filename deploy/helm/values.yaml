@@ -55,6 +55,15 @@ service:
 
 node:
   replicas: 3
+  autoscaling:
+    # Keeps between `replicas` and `maxReplicas` nodes, by the load that they are offered and by their caches.
+    # It saves the nodes that a peak needs for the rest of the day; that gain was not measured. It is off because it
+    # needs an adapter that gives Kubernetes those two metrics. Turn it on where one runs. See journal/hot-sets.md.
+    enabled: false
+    maxReplicas: 12
+    # The means of `freshet_offered_load` and `freshet_cache_fullness` to aim for, in thousandths.
+    offeredLoad: 150m
+    cacheFullness: 550m
   # A StatefulSet starts a pod only when the last of that name has ended, so replaced pods need no
   # `freshet fence`. Never force-delete a pod whose machine may be frozen.
   exclusiveName: true

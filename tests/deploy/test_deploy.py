@@ -57,6 +57,18 @@ def test_the_chart_renders_valid_objects(values, tmp_path):
     run("kubernetes-validate", "--strict", "-k", "1.34", tmp_path / "all.yaml")
 
 
+def test_an_autoscaler_takes_over_the_number_of_nodes(tmp_path: Path) -> None:
+    objects = render(LEAST | {"node": {"replicas": 4, "autoscaling": {"enabled": True}}})
+    (tmp_path / "all.yaml").write_text(yaml.safe_dump_all(objects))
+    run("kubernetes-validate", "--strict", "-k", "1.34", tmp_path / "all.yaml")
+    by_kind = {each["kind"]: each for each in objects}
+    nodes, scaler = by_kind["StatefulSet"], by_kind["HorizontalPodAutoscaler"]["spec"]
+    assert "replicas" not in nodes["spec"] and scaler["minReplicas"] == 4
+    assert scaler["scaleTargetRef"]["name"] == nodes["metadata"]["name"]
+    exported = (ROOT / "crates/freshet/src/serve/metrics.txt").read_text().split()
+    assert [each["pods"]["metric"]["name"] in exported for each in scaler["metrics"]] == [True, True]
+
+
 def test_only_an_install_may_create_a_cluster():
     def may_create(values, *flags):
         return "FRESHET_CREATE_CLUSTER" in run("helm", "template", CHART, *flags, "--values", "-", text=json.dumps(values))

@@ -5,7 +5,10 @@ metadata:
   name: {{ include "freshet.name" . }}-node
   labels: {{- include "freshet.selector" (list . "node") | nindent 4 }}
 spec:
+  {{- /* An upgrade would otherwise undo what the autoscaler has done. */}}
+  {{- if not .Values.node.autoscaling.enabled }}
   replicas: {{ .Values.node.replicas }}
+  {{- end }}
   serviceName: {{ include "freshet.name" . }}-members
   podManagementPolicy: Parallel
   # Gives a restarted node time to take its namespaces back before the next one stops.
