@@ -25,7 +25,7 @@ const MAX_FOLLOWER_SPARE_TIME: Duration = Duration::from_secs(30);
 /// object only so fast, and indexing waits for the owner's download.
 const TURN_BYTES_PER_SECOND: u64 = 400 << 20;
 /// Meanwhile their tails grow, so the turns wrap around after this time.
-const MAX_WAIT_FOR_TURN_MS: u64 = 4000;
+const MAX_WAIT_FOR_TURN_MS: u64 = 1000;
 
 /// Says that `segments` are now the namespace's.
 pub(crate) fn adopt(cache: &NamespaceCache, name: &Name, segments: &[Arc<Segment>]) {

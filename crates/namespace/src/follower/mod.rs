@@ -65,8 +65,9 @@ const PROBE_AFTER: Duration = Duration::from_millis(40);
 const MAX_PATIENCE: Duration = Duration::from_millis(300);
 /// A query that waits for a probe repeats a failed question this often, in case there is a new owner.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
-/// If the owner has answered and we cannot catch up in this time, it had better answer the query.
-const MAX_CATCH_UP_WAIT: Duration = Duration::from_millis(50);
+/// If the owner has answered and we cannot catch up in this time, it had better answer the query. It is
+/// enough to read the bucket: a feed is late when its owner is overloaded, which more queries would keep it.
+const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 
 /// A follower that lacks more of the newest head's segments than a fold or two is not warm.
 const MAX_LACKING_BYTES: u64 = 32 << 20;

@@ -26,7 +26,7 @@ const MAX_SAVED_HEDGES: f64 = 512.0;
 /// A node that has just refused a query, or whose link is bad, counts as this slow.
 const TROUBLED_COST: Duration = Duration::from_millis(500);
 /// Each follower costs the owner its feed and its questions. With this many replicas, those are its share of the work.
-const SPARES_OWNER_FROM: usize = 8;
+const SPARES_OWNER_FROM: usize = 6;
 /// Beyond this many nodes all are forgotten, departed ones included.
 const MAX_NODES: usize = 4096;
 
