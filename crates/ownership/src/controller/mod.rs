@@ -6,6 +6,7 @@
 mod effort;
 pub(crate) mod handover;
 pub(crate) mod larger_node;
+mod node;
 pub(crate) mod orders;
 pub(crate) mod standby;
 mod survey;
@@ -20,6 +21,7 @@ use freshet_host::Instant;
 use freshet_model::{Error, Name};
 use freshet_namespace::is_handing_parts_over;
 
+use self::node::{followed_tail_limit, node_load, node_state};
 use self::orders::{Outgoing, send};
 use self::survey::{Surveyed, survey};
 use crate::controller::handover::hand_over;
@@ -126,11 +128,6 @@ fn limit_followed_tails(registry: &Registry) -> bool {
     followed.tail_bytes() > limit_bytes / 8
 }
 
-/// They come out of the node's slack, which is at least as large as the backlogs' pool.
-fn followed_tail_limit(registry: &Registry) -> u64 {
-    registry.context.settings.backlog_memory_bytes / 2
-}
-
 /// Waits until this node owns nothing and no owner needs it as a follower, for as long as that makes
 /// progress and the operator allows.
 pub(crate) async fn drain(registry: &Registry) {
@@ -232,28 +229,6 @@ fn report(registry: &Registry, namespaces: &[Surveyed], followed: Usage) {
     metrics::gauge!("freshet_cache_fullness").set(context.cache.own_load().load.fullness());
     metrics::gauge!("freshet_search_delay_seconds").set(context.host.search_delay());
     metrics::gauge!("freshet_backlog_bytes").set(context.backlog_bytes() as f64);
-}
-
-fn node_state(registry: &Registry, view: &View) -> Node {
-    if registry.is_stopping() {
-        Node::Stopping
-    } else if !registry.context.cluster.reads_roster() {
-        Node::Unproved
-    } else if view.me.and_then(|me| view.member(me)).is_none_or(|me| me.weight == 0) {
-        Node::Closed
-    } else {
-        Node::Willing
-    }
-}
-
-fn node_load(registry: &Registry) -> NodeLoad {
-    let usage = *registry.usage.lock();
-    NodeLoad {
-        search_delay: registry.context.host.search_delay(),
-        cores: usage.cores,
-        offered_cores: usage.offered.cores,
-        threads: registry.context.settings.search_threads,
-    }
 }
 
 impl Tick {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_cluster::Incarnation;
 
-use super::{followed_tail_limit, node_load, node_state};
+use super::node::{followed_tail_limit, node_load, node_state};
 use crate::follower_rpc::start_follower;
 use crate::peer::{self, Message, Reply};
 use crate::placement::{Assignment, Caches, Duty, Node, Orders, Reports, Room};

@@ -224,6 +224,7 @@ async fn a_forwarded_query_passes_another_keys_burst() {
         from_memory: true,
         known_replicas: None,
         holders: [None; 2],
+        refusals: None,
         unwatched_until: None,
         waited: Duration::ZERO,
         time_left: Duration::from_secs(10),
