@@ -68,4 +68,5 @@ Heads take a 128th of the memory cache, as before, so a node with 1 GiB of it is
 ### Listing in parallel
 
 A million heads take 25 minutes page by page. `Walk` guesses where later pages begin, as [the list call](many-namespaces.md#listing) does, and earns one cut for each full page.
+With 16 at a time, 200 pages took 18 to 26 rounds and 234 to 355 requests, for three ways of naming.
 At first it began with 16 cuts in hand, and listed a bucket of two pages with 14 requests on each node.

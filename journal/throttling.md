@@ -182,6 +182,7 @@ A trace of the slowest seed showed a namespace that was first opened 20.5 s afte
 | A refused opening is remembered, and begun when the bucket has room, the busiest first | 16.3 to 18.9 |
 | And openings that wait for evidence keep their reads, list meanwhile, and take the same turns | 18.6, 15.0, 14.4, 17.8 |
 
+Six more seeds, which were not looked at before, took 14.9 to 17.8 s. No real processes were run.
 Before that, such an opening began anew, with three more reads. It then waited for its listing, which has the lowest priority, and was sometimes sent only after the seal.
 
 ## A namespace that was still opening after five minutes

@@ -95,7 +95,7 @@ impl Registry {
     async fn judge(&self, name: &Name, is_creation: bool, read: Read<'_>) -> Verdict {
         let bucket = &self.context.bucket;
         // Once our head is there, `read` cannot tell a damaged floor from none.
-        let traces = OptionFuture::from(is_creation.then(|| async {
+        let traces = OptionFuture::from(is_creation.then_some(async {
             futures::join!(Floor::read(bucket, name), note_first_use(bucket, name))
         }));
         match futures::join!(traces, read) {
