@@ -176,9 +176,10 @@ fn a_lost_part_fails_its_load() {
         let (storage, parts) = (&client.fleet.world.storage, parts(client, 2));
         let load = Load::begin(client, NAME, json!({})).await.unwrap();
         load.stage(1, &parts[1]).await.unwrap();
-        let key = storage.objects.contents().into_keys().find(|it| it.contains("/staged/"));
-        // Otherwise a hedged PUT could bring it back.
+        // By then no PUT is on its way, and the object of any attempt that was resent has been collected.
         sleep(ms(2_000)).await;
+        assert_eq!(keys_with(client, "/staged/"), 1);
+        let key = storage.objects.contents().into_keys().find(|it| it.contains("/staged/"));
         storage.overwrite_one(key.as_ref().unwrap(), None);
         load.stage(0, &parts[0]).await.unwrap();
         assert_eq!(storage.read(&key.unwrap()), None);
