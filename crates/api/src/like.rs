@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_governor::spend;
 use freshet_model::request::excerpt;
 use freshet_model::request::limits::MAX_EXAMPLES;
-use freshet_model::{Error, Metric, NAMESPACE, Name, Vector, VectorAttribute, refuse};
+use freshet_model::{Error, Metric, NAMESPACE, Name, Precision, Vector, VectorAttribute, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -203,7 +203,15 @@ impl Like {
             sum.iter_mut().zip(&**vector).for_each(|(sum, it)| *sum += factor * f64::from(*it));
             total += weight;
         }
-        Ok(Vector(sum.into_iter().map(|it| (it / total) as f32).collect()))
+        let mean = sum.iter().map(|it| it / total);
+        if target.precision != Precision::I8 {
+            return Ok(Vector(mean.map(|it| it as f32).collect()));
+        }
+        // Under the cosine any length will do, so it takes the one that rounding changes least.
+        let greatest = mean.clone().fold(0.0, |most, it| it.abs().max(most));
+        let is_scaled = target.metric == Metric::Cosine && greatest > 0.0;
+        let factor = if is_scaled { f64::from(i8::MAX) / greatest } else { 1.0 };
+        Ok(Vector(mean.map(|it| f32::from((it * factor).round() as i8)).collect()))
     }
 }
 

@@ -63,6 +63,14 @@ def test_an_example_may_lie_in_any_namespace_that_the_key_can_read() -> None:
     send("POST", "/v2/query", body).refused(400, saying=NAME)
 
 
+@pytest.mark.parametrize("metric", ["cosine_distance", "euclidean_squared"])
+def test_the_mean_of_whole_numbers_is_rounded(metric: str) -> None:
+    namespace, vectors = Namespace(), [[9, 0], [0, 10], [5, 5], [-3, 8]]
+    rows = [{"id": id, "vector": vector} for id, vector in enumerate(vectors)]
+    namespace.write(upsert_rows=rows, schema={"vector": {"type": "[2]i8", "ann": True}}, distance_metric=metric)
+    assert namespace.ids(rank_by=["vector", "ANN", {"like": [0, 1]}]) == [2, 3]
+
+
 def test_examples_that_cannot_be_used_are_refused_with_the_reason(plain: Namespace) -> None:
     plain.write(upsert_rows=[{"id": 1, "vector": [1, 0], "year": 1}], **COSINE)
     for reason, name, examples in [

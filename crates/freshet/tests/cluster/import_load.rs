@@ -1,6 +1,7 @@
 //! `freshet import` as a bulk load: when it is one, and what becomes of it amid writers, deletions and failures.
 
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
 
 use crate::access::{Tenants, send};
 use crate::fixture::{Cluster, Folder, gauge, until_true};
@@ -103,6 +104,8 @@ async fn a_replacement_takes_all_of_the_rows_and_the_schema_or_changes_nothing()
         .await
         .failed("has type");
     tool_with_input(&cluster, "import m - --replace", "\n").await.failed("has no rows");
+    let schema = lines([json!({"$schema": {"title": "string"}})]);
+    tool_with_input(&cluster, "import m - --replace", &schema).await.failed("has no rows");
     assert_eq!(exported(&cluster, "m").await, before);
 
     let import = format!("import m {} --replace", save(&folder, "rows.ndjson", numbered(1)));
@@ -115,6 +118,24 @@ async fn a_replacement_takes_all_of_the_rows_and_the_schema_or_changes_nothing()
     assert_eq!(exported(&cluster, "m").await.1.len(), 2);
     tool(&cluster, &import).await.ok();
     assert_eq!(lines(exported(&cluster, "m").await.1), numbered(1));
+}
+
+#[tokio::test]
+async fn a_write_while_a_replacement_waits_for_its_first_row_refuses_it() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    write(&cluster, json!({"upsert_rows": [{"id": 1}]})).await;
+    let path = folder.0.path().join("rows.ndjson");
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let other = async {
+        // This returns once the import has opened the pipe.
+        let mut pipe = tokio::fs::File::options().write(true).open(&path).await.unwrap();
+        write(&cluster, json!({"upsert_rows": [{"id": 2}]})).await;
+        pipe.write_all(b"{\"id\": 3}\n").await.unwrap();
+        pipe.flush().await.unwrap();
+    };
+    let import = format!("import m {} --replace", path.display());
+    tokio::join!(tool(&cluster, &import), other).0.failed("has been written to");
+    assert_eq!(exported(&cluster, "m").await.1.len(), 2);
 }
 
 #[tokio::test]
@@ -167,6 +188,14 @@ async fn a_load_keeps_to_the_rights_and_the_quotas_of_its_key() {
         403
     );
 
+    let id = post(&acme, "acme-a", begin.clone()).await.1["load"]["id"].take();
+    for (start, status) in [(2, 200), (1, 403)] {
+        let step = json!({"step": "stage", "id": id, "start": start, "end": start + 1});
+        let part = json!({"load": step, "upsert_rows": [{"id": 1, "text": "x".repeat(200)}]});
+        assert_eq!(post(&acme, "acme-a", part).await.0, status);
+    }
+    post(&acme, "acme-a", json!({"load": {"step": "abort", "id": id}})).await;
+
     let mut commits = Vec::new();
     for name in ["acme-a", "acme-b"] {
         let id = post(&acme, name, begin.clone()).await.1["load"]["id"].take();
@@ -218,4 +247,27 @@ async fn an_exported_null_vector_is_not_embedded_but_a_dropped_one_is() {
     }
     tool(&cluster, &format!("import anew {path} --drop-column embed_text")).await.ok();
     assert_eq!(exported(&cluster, "anew").await.1, embedded.1);
+    let other = r#"--schema {"text":{"type":"string","embed":"large"}}"#;
+    tool(&cluster, &format!("import m {path} --replace {other}"))
+        .await
+        .failed("--drop-column embed_text");
+}
+
+#[tokio::test]
+async fn embedding_fails_if_its_namespace_is_replaced_meanwhile() {
+    let (folder, store) = (Folder::new(), crate::server::Server::start().await);
+    let model = Proxy::start(&store.at("models").endpoint).await;
+    let body = r#"{"data": [{"index": 0, "embedding": [1, 2]}]}"#;
+    model.forge("POST /embed", Forgery { status: 200, headers: "", body });
+    let models = format!("[embedding.small]\nurl = \"{}/embed\"\n", model.url);
+    let cluster = Cluster::start(1, &["--models", &save(&folder, "models.toml", models)]).await;
+    let rows = lines((0..5_000).map(|id| json!({"id": id, "text": "a"})));
+    tool_with_input(&cluster, "import m -", &rows).await.ok();
+    let replace = async {
+        until_true("rows are being embedded", async || model.forged() > 3).await;
+        assert_eq!(send(&cluster.client(0), "DELETE", "/v2/namespaces/m", "").await.status, 200);
+        write(&cluster, json!({"upsert_rows": [{"id": 0, "text": "b"}]})).await;
+    };
+    let embed = "embed m --text text --model small --into new --batch-rows 1 --concurrency 1";
+    tokio::join!(tool(&cluster, embed), replace).0.failed("stopped after");
 }

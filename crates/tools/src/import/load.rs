@@ -63,15 +63,19 @@ pub(super) async fn run(
     open: impl Fn() -> Result<Rows>,
     bar: &ProgressBar,
 ) -> Result<Count> {
-    let (remote, name, mut since) = (import.remote, import.name, None::<i64>);
+    let (remote, name) = (import.remote, import.name);
     let label = terms.can_read_again.then_some(&terms.label);
-    for attempt in 1.. {
-        // Opened first, so that a file which is refused whole costs the cluster nothing.
-        let rows = open()?;
+    let begin = async |since: Option<i64>| {
         let begin =
             json!({"step": "begin", "label": label, "replace": terms.replaces, "since": since});
         let reply = remote.write(name, json!({"load": begin}).to_string().into()).await?;
-        let begun = status(answer(reply).context(NotBegun)?)?;
+        status(answer(reply).context(NotBegun)?)
+    };
+    // Opening can outlast a load, as when it waits for a pipe. A write that comes meanwhile must still refuse it.
+    let mut since = if terms.replaces { Some(begin(None).await?.since) } else { None };
+    for attempt in 1.. {
+        let rows = open()?;
+        let begun = begin(since).await?;
         // Without this, a write that came during one attempt would be lost to the next.
         since = Some(begun.since);
         if begun.end > 0 {
@@ -108,7 +112,7 @@ async fn send_all(
         bar.set_message(format!("{rows} rows staged, {resends} requests resent"));
     }
     let end = sender.parts.as_ref().map_or(Ok(0), Parts::end)?;
-    if end == 0 && import.is_replacement {
+    if sender.done_rows == 0 && import.is_replacement {
         bail!("the input has no rows: to empty a namespace, delete it");
     } else if end == 0 {
         step(remote, name, json!({"step": "abort", "id": id})).await?;

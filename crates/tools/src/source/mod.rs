@@ -189,7 +189,7 @@ impl Input {
         );
         let vectors = self.vector_names();
         match format {
-            Format::Ndjson => ndjson::survey(&paths, &dropped, self.flatten),
+            Format::Ndjson => ndjson::survey(&paths, &dropped, &declared.by_user, self.flatten),
             Format::Csv => {
                 csv::survey(&paths, &self.dialect, declared, &self.id_column, &vectors, &dropped)
             }
@@ -268,7 +268,7 @@ impl Input {
 
 /// The schema lines and the rows that `freshet export` wrote.
 pub(crate) fn open_export(path: &Path) -> Result<Records> {
-    (ndjson::survey(&[path], &[], false)?.open)(path, &ProgressBar::hidden())
+    (ndjson::survey(&[path], &[], &Declarations::new(), false)?.open)(path, &ProgressBar::hidden())
 }
 
 /// Gives a row the values of its file's `partition`. Takes what is `dropped` out of a row or a schema line.

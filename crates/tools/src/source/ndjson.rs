@@ -24,7 +24,12 @@ const MAX_NAME_BYTES: usize = 256;
 const QUOTED_BYTES: usize = 24;
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
-pub(super) fn survey(paths: &[&Path], dropped: &[String], flattens: bool) -> Result<Reader> {
+pub(super) fn survey(
+    paths: &[&Path],
+    dropped: &[String],
+    given: &Declarations,
+    flattens: bool,
+) -> Result<Reader> {
     for path in paths {
         let check = || {
             if is_pipe(path)? {
@@ -35,7 +40,7 @@ pub(super) fn survey(paths: &[&Path], dropped: &[String], flattens: bool) -> Res
         };
         check().with_context(|| reading(path))?;
     }
-    let (dropped, is_alone) = (dropped.to_vec(), paths.len() == 1);
+    let (dropped, given, is_alone) = (dropped.to_vec(), given.clone(), paths.len() == 1);
     Ok(Reader::new(Declarations::new(), move |path, bar| {
         let (mut input, dropped) = (open_text(path, bar)?, dropped.clone());
         let is_empty = is_alone && input.fill_buf()?.is_empty();
@@ -43,11 +48,13 @@ pub(super) fn survey(paths: &[&Path], dropped: &[String], flattens: bool) -> Res
         if is_pipe(path)? && !dropped.is_empty() {
             input = check_start_of_pipe(input, &dropped)?;
         }
-        Ok(Box::new(checking_exports(objects(input)?, dropped.clone()).map(move |object| {
-            let record =
-                flatten(object?, flattens, &mut |name| dropped.iter().all(|it| it != name))?;
-            check_none_is_inside(&record, &dropped).map(|()| record)
-        })))
+        Ok(Box::new(checking_exports(objects(input)?, dropped.clone(), given.clone()).map(
+            move |object| {
+                let record =
+                    flatten(object?, flattens, &mut |name| dropped.iter().all(|it| it != name))?;
+                check_none_is_inside(&record, &dropped).map(|()| record)
+            },
+        )))
     }))
 }
 
@@ -67,6 +74,7 @@ fn check_none_is_inside(record: &Record, dropped: &[String]) -> Result<()> {
 fn checking_exports(
     mut objects: impl Iterator<Item = Result<Record>>,
     dropped: Vec<String>,
+    given: Declarations,
 ) -> impl Iterator<Item = Result<Record>> {
     const STOPPED: &str = "the file is incomplete: its export was stopped, or it was cut short";
     // The rows so far of an export that has not ended.
@@ -90,7 +98,7 @@ fn checking_exports(
                 None => rows = rows.map(|it| it + u64::from(!record.contains_key(SCHEMA_KEY))),
             }
             if rows.is_some() {
-                owes_embedding |= put_off_embedding(&mut record, &dropped)?;
+                owes_embedding |= put_off_embedding(&mut record, &dropped, &given)?;
             }
             return Ok(Some(record));
         }

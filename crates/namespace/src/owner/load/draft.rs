@@ -137,6 +137,12 @@ impl<O> Draft<O> {
         self.total
     }
 
+    /// Of all its parts, even those that wait for an earlier one.
+    pub fn logical_bytes(&self) -> u64 {
+        let waiting = self.waiting.values().map(|it| it.staged.measure.logical_bytes);
+        self.total.logical_bytes + waiting.sum::<u64>()
+    }
+
     /// Where its adjoining parts end, and the last one's digest.
     pub fn frontier(&self) -> (u64, Option<String>) {
         (self.end, self.digest.clone())

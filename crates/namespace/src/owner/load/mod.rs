@@ -120,7 +120,7 @@ impl Loads {
             let is_new = load.draft.lacks(&part.span)?;
             if is_new {
                 load.builder.check_room()?;
-                admit(load.draft.total().logical_bytes)?;
+                admit(load.draft.logical_bytes())?;
             }
             Ok(is_new)
         })?;
