@@ -63,7 +63,10 @@ impl Client {
                 ids.iter().any(|it| !it.is_empty())
             }
             (
-                Operation::Delete | Operation::Copy(..) | Operation::Undelete,
+                Operation::Delete
+                | Operation::Copy(..)
+                | Operation::Undelete
+                | Operation::Load { .. },
                 Some((_, Answer::Yes)),
             ) => true,
             _ => false,

@@ -139,10 +139,10 @@ def test_an_invalid_query_names_its_fault(small, body, saying):
 @pytest.mark.parametrize(
     "body, feature",
     [
-        ({"rank_by": ["vector", "SparseKNN", {"a": 1}]}, "SparseKNN"),
+        ({"rank_by": ["vector", "SparseKNN", {"a": 1}]}, "no such attribute of the type {}f16"),
     ],
 )
-def test_a_feature_that_is_not_built_is_a_400_that_names_it(small, body, feature):
+def test_a_ranking_of_the_wrong_type_is_a_400_that_says_so(small, body, feature):
     small.try_query(top_k=1, **body).refused(400, saying=feature)
 
 

@@ -27,7 +27,7 @@ const GROW_AFTER: Duration = Duration::from_millis(250);
 const MAX_GROWTH: usize = 4;
 /// Replicas are dropped once fewer would have done for this long, with this many times the load.
 const SHRINK_AFTER: Duration = Duration::from_secs(20);
-const HEADROOM: f64 = 1.5;
+const HEADROOM: f64 = 2.0;
 
 /// A follower for failures costs a download too. So a spell of use must have had as many requests as
 /// this many seconds at the steady rate bring, and must have lasted for the second of these.
@@ -212,8 +212,8 @@ mod tests {
         assert_eq!(story.offer(60, |_| 0.1), [1, 2]);
         assert_eq!(story.demand.for_load(), 1);
         assert_eq!(story.offer(12, |_| 10.0), [2, 8, 25]);
-        assert_eq!(story.offer(60, |_| 2.0), [25, 9]);
-        assert_eq!(story.offer(25, |_| 0.0), [9, 1]);
+        assert_eq!(story.offer(60, |_| 2.0), [25, 11]);
+        assert_eq!(story.offer(25, |_| 0.0), [11, 1]);
     }
 
     #[test]
@@ -221,9 +221,9 @@ mod tests {
         let mut story = Story::default();
         story.offer(30, |_| 5.0);
         assert_eq!(story.offer(500, |second| if second % 30 < 15 { 5.0 } else { 0.0 }), [14]);
-        assert_eq!(story.offer(500, |second| if second % 100 < 50 { 5.0 } else { 3.5 }), [14]);
+        assert_eq!(story.offer(500, |second| if second % 100 < 50 { 5.0 } else { 3.0 }), [14]);
         let mut story = Story::default();
-        assert_eq!(story.offer(500, |second| if second % 10 == 9 { 9.0 } else { 0.1 }), [1, 2]);
+        assert_eq!(story.offer(500, |second| if second % 10 == 9 { 9.0 } else { 0.5 }), [1, 2]);
     }
 
     #[test]

@@ -59,6 +59,10 @@ fn is_renewal(last: &Assignment, offer: &Assignment) -> bool {
     last.epoch <= offer.epoch
 }
 
+fn runs_out_at(renewed: Instant, missed_owner: Instant, probed: Instant) -> Instant {
+    missed_owner.min(renewed + MAX_WAIT_FOR_OWNER).max(renewed).max(probed) + KEPT_FOR
+}
+
 /// Those of the `assigned` followers for which the `caches` have no room. Each kind yields to the kinds
 /// before it, and within a kind those go that do least for their size.
 fn in_the_way<'a>(assigned: impl Iterator<Item = &'a Assignment>, mut caches: Caches) -> Vec<Name> {
@@ -215,8 +219,8 @@ impl Followed {
             let Entry { follower, assignment: Some((_, renewed)), .. } = entry else {
                 return !entry.is_idle_stand_in(now);
             };
-            let waited = follower.last_missed_owner().min(*renewed + MAX_WAIT_FOR_OWNER);
-            let is_wanted = now < waited.max(*renewed).max(follower.last_probed()) + KEPT_FOR;
+            let is_wanted =
+                now < runs_out_at(*renewed, follower.last_missed_owner(), follower.last_probed());
             if !is_wanted {
                 count_change("dropped");
             }
@@ -254,6 +258,13 @@ mod tests {
     fn an_owner_that_was_replaced_renews_nothing() {
         let later = Assignment { epoch: 2, ..offer(Duty::Standby, 1, 0.0) };
         assert!(is_renewal(&later, &later) && !is_renewal(&later, &offer(Duty::Standby, 1, 0.0)));
+    }
+
+    #[test]
+    fn a_follower_goes_ten_seconds_after_its_owner_stops_asking() {
+        let at = |seconds| Instant::after_boot(Duration::from_secs(seconds));
+        assert_eq!(runs_out_at(at(5), at(0), at(0)), at(15));
+        assert_eq!(runs_out_at(at(5), at(0), at(70)), at(80));
     }
 
     #[test]

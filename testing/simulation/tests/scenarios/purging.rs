@@ -393,17 +393,16 @@ fn a_released_namespace_costs_no_request_until_its_purge_is_due() {
         assert_eq!((fleet.holders(NAME).len(), traces(client).len()), (0, 1));
         // Its former owner would otherwise check what it has cached.
         fleet.replace_all().await;
+        // A node that starts reads the heads of its namespaces.
+        sleep(ms(60_000)).await;
         storage.take_requests();
-        sleep(ms(500_000)).await;
+        sleep(ms(440_000)).await;
         // A hedged PUT leaves a marker, which costs two visits. Nothing else may be asked for.
         let is_marker = |key: &String| key.starts_with("chores/") && !key.contains(".due-");
         let is_watched = storage.objects.contents().keys().any(is_marker);
         let mut requests = storage.take_requests();
         requests.retain(|it| it.key.contains(NAME));
-        // Apart from that, a node that starts reads the heads of its namespaces twice.
-        let are_of_head =
-            requests.iter().all(|it| it.verb == Verb::Get && it.key == "heads/tenant");
-        assert!(is_watched || are_of_head && requests.len() <= 2 * fleet.plan.nodes);
+        assert!(is_watched || requests.is_empty());
         assert_eq!(traces(client).len(), 1);
         sleep(deadline - fleet.world.now()).await;
         assert_eq!(traces(client), [""; 0]);

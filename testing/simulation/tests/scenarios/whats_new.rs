@@ -305,10 +305,13 @@ fn a_following_backup_thins_its_catalogs_and_frees_what_only_those_had() {
 }
 
 #[test]
-fn no_poll_is_answered_before_rows_get_stamps() {
+fn no_poll_is_answered_before_rows_get_stamps_and_older_rows_then_have_none() {
     tell(
-        |plan| plan.features = features::BASELINE,
+        |_| {},
         async |client| {
+            let (world, newest) = (&client.fleet.world, features::FORMAT_8.name);
+            world.change_roster(|roster| _ = roster.features.remove(newest));
+            sleep(ms(10_000)).await;
             create(client).await;
             let status = async |filter| {
                 let query = json!({"top_k": 1, "filters": filter});
@@ -318,6 +321,14 @@ fn no_poll_is_answered_before_rows_get_stamps() {
             assert_eq!(status(json!(["mark", "Eq", "$written_at"])).await, 200);
             let list = "/v1/namespaces?changed_since=2001-01-01".into();
             assert_eq!(client.status_of(0, "GET", list, Value::Null).await, 400);
+
+            world.change_roster(|roster| _ = roster.features.insert(newest.into()));
+            sleep(ms(10_000)).await;
+            let (ids, cursor) = new_rows(client, NAME, &Value::Null).await;
+            assert_eq!((ids.len(), new_rows(client, NAME, &cursor).await.0), (20, vec![]));
+            client.perform(NAME, upsert(client, [4], 1)).await;
+            client.await_index(NAME).await;
+            assert_eq!(new_rows(client, NAME, &json!("2001-01-01")).await.0, [4]);
         },
     );
 }
