@@ -1,5 +1,7 @@
 """More like these, against the mean that a client would work out. And a query's profile."""
 
+# A fixture that is imported is named again by each test that uses it.
+# ruff: noqa: F811
 import math
 import uuid
 from typing import Any
@@ -16,7 +18,7 @@ def example(world: World, row: Row) -> Any:
 def mean(world: World, *weighted: tuple[float, list[list[float]]]) -> list[float]:
     scale = math.hypot if "cosine" in world.metric else lambda *_: 1
     terms = [[weight * it / scale(*vector) / len(vectors) for it in vector] for weight, vectors in weighted for vector in vectors]
-    return [sum(column) / sum(weight for weight, vectors in weighted if vectors) for column in zip(*terms)]
+    return [sum(column) / sum(weight for weight, vectors in weighted if vectors) for column in zip(*terms, strict=False)]
 
 
 @pytest.mark.parametrize("given, liked, unliked", [(0, 1, 0), (1, 3, 2), (2, 0, 1), (0, 60, 40), (1, 0, 0)])
@@ -31,7 +33,7 @@ def test_the_search_is_for_the_weighted_mean_and_leaves_the_examples_out(world: 
     rows = world.ask(rank_by=["vector", "kNN", examples], filters=["year", "Gte", 2002], limit=8)["rows"]
     assert world.places(rows) == world.places([row for row in others if (row["year"] or 0) >= 2002][:8])
     by_hand = world.ask(rank_by=["vector", "kNN", to], limit=999)["rows"]
-    distances = dict(zip(world.places(by_hand), (row["$dist"] for row in by_hand)))
+    distances = dict(zip(world.places(by_hand), (row["$dist"] for row in by_hand), strict=False))
     assert [row["$dist"] for row in rows] == pytest.approx([distances[it] for it in world.places(rows)], rel=1e-4, abs=1e-6)
 
     queries = [{"rank_by": ["vector", "ANN", examples], "limit": 20, "offset": 0}, {"limit": 20}, {"aggregate_by": COUNT}]

@@ -115,14 +115,14 @@ def groups_of(rows: list[Row], names: list[str]) -> list[Row]:
         members = [row for row in rows if tuple(row[name] for name in names) == key]
         years = [row["year"] for row in members if row["year"]]
         numbers = {"n": len(members), "last": max(years, default=None), "mean": sum(years) / len(years) if years else None}
-        groups.append(dict(zip(names, key)) | numbers)
+        groups.append(dict(zip(names, key, strict=False)) | numbers)
     return ordered(groups, [[name, "asc"] for name in names])
 
 
 def limited(rows: list[Row], names: list[str], most: int) -> list[Row]:
     counts: Counter[tuple[Any, ...]] = Counter()
     keys = [tuple(row[name] for name in names) for row in rows]
-    return [row for row, key in zip(rows, keys) if not counts.update([key]) and counts[key] <= most]
+    return [row for row, key in zip(rows, keys, strict=False) if not counts.update([key]) and counts[key] <= most]
 
 
 def fused(*rankings: list[Row]) -> list[Row]:

@@ -136,14 +136,9 @@ def test_an_invalid_query_names_its_fault(small, body, saying):
     small.try_query(**body).refused(saying=saying)
 
 
-@pytest.mark.parametrize(
-    "body, feature",
-    [
-        ({"rank_by": ["vector", "SparseKNN", {"a": 1}]}, "no such attribute of the type {}f16"),
-    ],
-)
-def test_a_ranking_of_the_wrong_type_is_a_400_that_says_so(small, body, feature):
-    small.try_query(top_k=1, **body).refused(400, saying=feature)
+def test_a_feature_that_is_not_built_is_a_400_that_names_it(namespace):
+    schema = {"text": {"type": "string", "full_text_search": {"tokenizer": "word_v2"}}}
+    namespace.try_write(upsert_rows=[{"id": 1}], schema=schema).refused(400, saying="`word_v2` is not supported")
 
 
 def test_order_by_is_another_name_for_rank_by(small):

@@ -69,12 +69,12 @@ def test_sparse_scores_are_exact_and_combine_like_any_other(namespace: Namespace
 
         words = dict(shown(namespace.query(rank_by=["text", "BM25", "rent"], limit=999)["rows"]))
         for rank_by, worth in [
-            (["Sum", [["Product", 0.5, score], ["text", "BM25", "rent"]]], lambda id: products[id] / 2 + words.get(id, 0)),
-            (["Saturate", score, {"midpoint": 2}], lambda id: products[id] / (products[id] + 2)),
+            (["Sum", [["Product", 0.5, score], ["text", "BM25", "rent"]]], {id: it / 2 + words.get(id, 0) for id, it in products.items()}),
+            (["Saturate", score, {"midpoint": 2}], {id: it / (it + 2) for id, it in products.items()}),
         ]:
             found = shown(namespace.query(rank_by=rank_by, filters=filter, limit=limit)["rows"])
-            best = sorted((worth(id) for id in products if worth(id)), reverse=True)[:limit]
-            assert [it for _, it in found] == pytest.approx(best) == [worth(id) for id, _ in found]
+            best = sorted((it for it in worth.values() if it), reverse=True)[:limit]
+            assert [it for _, it in found] == pytest.approx(best) == [worth[id] for id, _ in found]
 
 
 def late_distance(metric: str, own: list[list[float]], query: list[list[float]]) -> float:
