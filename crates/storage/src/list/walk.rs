@@ -146,7 +146,7 @@ mod tests {
             Ok(())
         };
         let walk = Walk { folder: "f/", width: 16, keeps_namespaces_whole: is_whole };
-        walk.run(|it| list(it), |it| visit(it)).await.unwrap();
+        walk.run(list, visit).await.unwrap();
         (pages.take(), requests.get(), (host.now() - began).as_secs())
     }
 
