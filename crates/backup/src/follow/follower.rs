@@ -13,13 +13,8 @@ use crate::transfer::Transfers;
 /// What a [`Follower`] tells as it goes.
 #[derive(Debug)]
 pub enum Event<'a> {
-    /// It had to begin with an ordinary backup.
+    /// It has begun with an ordinary backup.
     Began(&'a Taken),
-    /// It goes on from an earlier command's catalog.
-    Resumed {
-        /// That has every write that was acknowledged before this.
-        complete_until: i64,
-    },
     /// A catalog has been saved.
     Saved {
         /// Its time.

@@ -57,18 +57,11 @@ impl Follower<'_> {
         }
     }
 
-    /// Takes an ordinary backup, unless the latest was of following this cluster. Says how far the archive then goes.
+    /// Takes an ordinary backup, since no note tells of what was erased or deleted from the archive. Says how far that goes.
     async fn begin(&self) -> Result<Followed, Error> {
         let Self { source, archive, transfers, keep, rekeys, report } = *self;
         if !read_known_roster(source).await?.is_on(FORMAT_8) {
             refuse!("following needs `freshet features --enable {}`", FORMAT_8.name);
-        }
-        let latest = archive.catalog_at(None).await.ok();
-        if let Some(followed) =
-            latest.filter(|it| it.source == source.location()).and_then(|it| it.followed)
-        {
-            report(Event::Resumed { complete_until: followed.complete_until(|_| true) });
-            return Ok(followed);
         }
         let options = Options { keep, rekeys: rekeys.to_vec(), ..Options::default() };
         let taken = take(source, archive, transfers, &options).await?;

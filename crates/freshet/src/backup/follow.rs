@@ -41,9 +41,6 @@ pub(super) async fn run(follower: Follower<'_>, metrics_listen: Option<SocketAdd
     }
     let has_begun = &tokio::sync::Notify::new();
     let report = &|event: Event<'_>| {
-        if let Event::Resumed { complete_until } = event {
-            standing.complete_until.store(complete_until, Relaxed);
-        }
         if let Event::Saved { complete_until, failing, .. } = event {
             standing.complete_until.store(complete_until, Relaxed);
             standing.failing.store(failing, Relaxed);
@@ -79,9 +76,6 @@ fn print(event: Event<'_>, now: i64) -> std::io::Result<()> {
         Event::Began(taken) => {
             let (time, count) = (time_text(taken.catalog.time), taken.catalog.namespaces.len());
             writeln!(stdout(), "Backup {time} holds {count} namespaces. Following from there.")
-        }
-        Event::Resumed { complete_until } => {
-            writeln!(stdout(), "Going on from {}.", time_text(complete_until))
         }
         Event::Saved { time, complete_until, namespaces, changed, failing } => writeln!(
             stdout(),

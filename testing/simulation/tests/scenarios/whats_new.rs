@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_backup::{Archive, Event, Follower, Transfers};
+use freshet_backup::{Archive, Event, Follower, Selection, Transfers};
 use freshet_bucket::{Bucket, MemoryStore};
 use freshet_model::Name;
 use freshet_model::request::format_datetime;
@@ -243,9 +243,13 @@ fn a_following_backup_visits_only_what_changed_and_goes_on_after_it_was_killed()
             let site = archive_on(client, other);
             while_following(&site, None, sleep(ms(40_000))).await;
             client.perform("n05", Operation::Delete).await;
-            world.storage.take_requests();
+            // Nothing notes this, since the cluster has not changed.
+            let erased =
+                Selection { names: [Name::new("n07").unwrap()].into(), ..Selection::default() };
+            freshet_backup::erase(&site.0, &erased, false).await.unwrap();
             while_following(&site, None, async {
                 sleep(ms(15_000)).await;
+                world.storage.take_requests();
                 client.perform(NAME, remove(1)).await;
                 sleep(ms(30_000)).await;
             })
@@ -257,7 +261,11 @@ fn a_following_backup_visits_only_what_changed_and_goes_on_after_it_was_killed()
             );
 
             let mut catalog = site.0.catalog_at(None).await.unwrap();
-            assert_eq!(catalog.namespaces.len(), 30, "the deleted one has gone");
+            assert_eq!(
+                catalog.namespaces.len(),
+                30,
+                "the deleted one has gone, and the erased one is back"
+            );
             let lag = site.1.time_of_day() - catalog.followed.unwrap().complete_until(|_| true);
             assert!(lag < 45_000, "{lag}");
             let line = catalog.namespaces.remove_entry(&Name::new(NAME).unwrap()).unwrap();
