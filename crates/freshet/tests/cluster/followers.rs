@@ -116,6 +116,13 @@ async fn warm_queries_on_followers_make_no_bucket_request_unless_they_probe() {
         let rest = all.total.requests() - of_membership - of_probes - of_floors - of_pulses;
         (of_probes, rest, of_floors, of_pulses)
     };
+    // The note of the writes is closed some seconds after the last.
+    until_true("the writes have left nothing to do", async || {
+        let earlier = requests().await.1;
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        requests().await.1 == earlier
+    })
+    .await;
     let (before, answered_before) = (requests().await, total(&answered).await);
     for index in 0..90 {
         let query = json!({"rank_by": ["vector", "ANN", table.vector(index, 1)], "top_k": 10,

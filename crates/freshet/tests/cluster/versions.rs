@@ -18,12 +18,13 @@ async fn namespace_objects(cluster: &Cluster) -> BTreeMap<String, u64> {
 /// The same envelope, with a header that requires a feature which no build has.
 fn from_the_future(envelope: &[u8]) -> Vec<u8> {
     let (prefix, rest) = envelope.split_at(6);
-    let headers: [&[u8]; 3] = [
-        b"\x80",
-        b"\x81\xa8requires\x92\xadcorrections-1\xa8format-6",
-        b"\x81\xa8requires\x91\xadcorrections-1",
-    ];
-    let rest = headers.iter().find_map(|header| rest.strip_prefix(*header)).unwrap();
+    let rest = match rest.strip_prefix(b"\x81\xa8requires") {
+        // In MessagePack, a short list of short strings.
+        Some(list) => {
+            (0..list[0] & 0xf).fold(&list[1..], |it, _| &it[1 + usize::from(it[0] & 0x1f)..])
+        }
+        None => rest.strip_prefix(b"\x80").unwrap(),
+    };
     let bytes = [prefix, b"\x81\xa8requires\x91\xa8teleport", &rest[..rest.len() - 4]].concat();
     [&bytes[..], &crc32fast::hash(&bytes).to_le_bytes()].concat()
 }

@@ -20,7 +20,7 @@ pub(super) fn with_small_nodes(plan: &mut Plan) {
 /// The four nodes have room for two copies, and even such small segments get them.
 fn with_room_for_standbys(plan: &mut Plan) {
     with_small_nodes(plan);
-    plan.settings.min_standby_segment_bytes = 0;
+    (plan.settings.part_limit_bytes, plan.settings.min_standby_segment_bytes) = (28 << 10, 0);
 }
 
 /// The address of each node that has a part, and whether it has all of that cached.
