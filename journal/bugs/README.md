@@ -4,10 +4,11 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 704: 0 open, 1 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refuted.
+There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
+| [hot_set_is_relieved_late](hot_set_is_relieved_late.md) | partly fixed | lost service | When the hot set moves, queries are refused for over three seconds |
 | [throttle_misses_its_bounds](throttle_misses_its_bounds.md) | partly fixed | lost service | Processes share a bucket's rate limit unequally, and keep badly to a low one |
 | [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | limit | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
 | [lost_last_entry](lost_last_entry.md) | limit | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
