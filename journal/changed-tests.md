@@ -612,13 +612,46 @@ Another model read these, and ran nothing.
 
 The planted bugs were hunted again, and the seeds caught all 95. `join-roll-call-under-way` now takes 1,231 seeds, where it took 33.
 
-Nobody else has read one more. `a_running_cluster_notices_two_lost_entries_though_the_floor_has_gone_back` now also runs without sponsors, since their marks hid its planted bug. Its first cases are unchanged.
+## Since `4c186784`
 
-Nobody else has read these yet.
+A language model that wrote none of these read each, up to `b5b110d2`, and built and ran nothing.
+It read the diffs, the merges and the unit tests inside source files, and compared the names of all tests before and after. Five names are gone, and all five are accounted for below.
 
-| Commit | What changed |
-|---|---|
-| kill a test's restore once its upload has been seen | Three tests in `backup_purges.rs` killed it after ten seconds, which some seeds need for its listings alone |
-| expect a round trip less of a write to a new or idle namespace | Two and four, where it was three and five |
-| expect processes near their least rate to keep to the throttle's bounds; expect service to be whole within 20 s | Three expected failures now have to pass, with the same bounds |
-| let a node that starts read the head of a released namespace | Looser: `a_released_namespace_costs_no_request_until_its_purge_is_due` allows two reads of the head for each node that has started, and still nothing else |
+### Looser without need
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `6879b356` (not marked): `a_load_that_swings_or_comes_in_bursts_changes_nothing` | A load swings between 5 and 3.5 cores, where it fell to 3. It may cause no change, where it could cause one | **Looser**, and the old test was right. By arithmetic the old swing now goes between 14 and 12 replicas every 50 s, and F4 promises no flapping. A headroom of 2 would pass it |
+| `6879b356` (not marked): `a_follower_goes_when_its_owner_stops_asking_or_the_caches_overflow` | Two tests replace it, of renewals and of who makes way | Stricter about who makes way. **Looser** about expiry: that a follower is kept for 9 s without a renewal, and not for 10, is still the rule and has lost its check |
+| `6c8555ef` let a node that starts read the head of a released namespace | In 500 s the head may be read six times, where nothing could be asked for | **Looser** than needed. A node now takes stock when it starts, but only of its own names. The bound would also pass a read every 90 s for ever |
+| `c2d1e8aa` cut a new test to what its fleet can do | `no_poll_is_answered_before_rows_get_stamps` no longer turns `format-8` on | **Looser** than needed. Only its set-up was wrong, and the seeds have one that works. The manual says that older rows have no stamp, and no test now polls across an upgrade |
+| `5cd5ebaf` (not marked): the new test of a lost holder's standby copies | It no longer checks who reads the segments in the 20 s after the loss | **Looser**, with no reason given. Only the first query is held to reading nothing from the bucket |
+
+### Looser because the mechanism is gone, or the test was wrong
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `6879b356` (not marked): the other tests of `demand.rs` | The counts of replicas are those of `n + √n`. The tests of a swamped owner, of the spare replica and of the slow trial of one fewer are deleted. Two cases of useless growth go, and one comes | Their rules and inputs are gone. The counts are still exact, the test of a spike has the swamped owner's counts, and a new test shows that any one replica can be lost. A burst need now last only a quarter of a second to add replicas, where it took 1.5 s, and the test's bursts are one sample long |
+| `6879b356` (not marked): the tests of room, now in `room.rs` | A busy node may accept a follower for load, if it has little work or less than the present replicas | Follows from the new rule. Every old case is kept, and most now name the reason for a refusal, which is stricter |
+| `bba5309a`, `d53e73d4` | Sparse vectors, multi-vectors and `nori` are no longer refused as not built. Other bad requests take their places | As strict. The OpenAPI test loses its one exception, which is stricter |
+| `068451b6`, `eef9f1db` kill a test's restore once its upload has been seen | It was killed after ten seconds, which some seeds need for its listings alone | As strict about purges. The old tests were wrong: they could kill it before there was an upload. It is still killed with the upload outstanding, and fails the test if it ends |
+| `dc27dd3d`, `a6626767`, `6d8fab6c`, `6399a2ea`, `5cd5ebaf` (only the first is marked) | Tests that are new since `4c186784` get a larger body, steadier writes, larger batches, more deletions, or a wait for a hedged PUT. A bill is compared with that of the same write | As strict, but that `6399a2ea` probes the end of the notes' day at 60 s from it, where it was 1 s. That is slightly **looser**: the probe's own reads take time |
+
+### As strict, or stricter
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `5cec7a1a` lose entries without sponsors too (just before `4c186784`) | `a_running_cluster_notices_two_lost_entries_though_the_floor_has_gone_back` runs with three sponsors and with none, since their marks hid its planted bug | Stricter. The seed, the steps and the 500 are the same, and both old cases remain |
+| `3926e96f` | A write to a new or idle namespace takes two round trips, and a deletion four. The test is renamed | Stricter: they were three and five, and are still exact |
+| `80bed23b`, `ee3c6f63` | Three expected failures, of the throttle and of a full restart, must pass | Stricter, with the same bounds and seeds |
+| `1ccb2299` | Followers that share a load are chosen first, by their cost | As strict: exact actions for the new rule, with two more cases |
+| `83efb09b` | The test of the alerts' metrics skips `freshet_backup_` | As strict. The one such series is new, and `backup_following.rs` demands that it is above 0 |
+| `70be041f` | CI has Python's SDK 3.5.1 for 3.1.0, and TypeScript's 2.17.1 for 2.8.0 | As strict. The two older versions are no longer tested, and 1.21.0 still is |
+| `abd23f06`, `bbb551a0`, `0e09c903` (the seeds) | From seed 1,000,000, two in seven have bulk loads, and one in three a poller. Some backups follow the cluster, and are held to the time that they claim | Stricter on the whole. In seeds with loads the other actions are a third rarer, and the excuse for a resent copy of a deleted source applies, since a load can replace it. Fixed seeds from 10^18 tell other stories than before |
+| `6ca6aef8`, `9672ba08` (the seeds) | Three new kinds of query, with exact answers. The reader of a row's versions steps over an array, where it stopped | Stricter. Sorted queries and queries by a subquery are drawn up to half as often, and hybrid ones a third less |
+| `5cd5ebaf` (the seeds) | Spread namespaces get standby copies of segments of any size | Stricter for the copies. A part without one is still met where the drives lack room |
+| `d6bcb523` | The simulation can limit a core and slow a disk | As strict: both are off unless a story asks, and the dice are drawn as before |
+| Seven planted patches | They follow the code, and `load-ignores-writes` is added | As strict by reading: no bug is removed, and all pass `git apply -C1 --check`. `caught.toml` is from before the seeds changed |
+| `model/check` | `guess.pml` is added, with its bugs and witnesses | Stricter |
+| The benchmark | `bulk-load` now loads past the log, and its old workload is `bulk-writes` | No check changed. Figures under the old name do not compare |
+| Other commits | Fixtures gain a field, and helpers are more visible. The tests of `self_check.rs` gain two empty fields. Those of the bucket's rate and of the fold policy are only added to, but for the expected failures above | No existing check changed. No counted cost was recorded again |
