@@ -18,7 +18,7 @@ pub enum Whereabouts {
     WithReplicas,
     /// On this node.
     Here,
-    /// On another node, and as a [standby copy](crate::standby) on this one's disk.
+    /// On another node, and as a standby copy on this one's disk.
     OnStandby,
     /// Not on this node.
     Elsewhere,

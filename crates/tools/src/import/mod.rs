@@ -4,7 +4,7 @@
 //! that shares an id with it. After a failure a known number of the first rows is in the namespace,
 //! and perhaps some later ones, so that the import can go on from there.
 //!
-//! Large files for a namespace with no rows go as a [bulk load](load) instead, which has the same result.
+//! Large files for a namespace with no rows go as a bulk load instead, which has the same result.
 
 mod batch;
 mod dry_run;
