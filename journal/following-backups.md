@@ -12,7 +12,7 @@ These were weighed by arithmetic. Only the last of each group was built.
 |---|---|---|
 | What is a round? | An ordinary backup of the [changed names](whats-new.md) | It reads every catalog and lists the whole archive each time, and one large merge delays all others |
 | | Nodes send their entries to the archive | They would need its credentials, and a write would depend on a second region |
-| | **One process keeps the lock, and its picture of the archive** | Visits run on across rounds. A catalog names those that are `behind`, which is also all that a restart needs |
+| | **One process keeps the lock, and its picture of the archive** | Visits run on across rounds. A catalog names those that are `behind`. A restart went on from there, [until that hid an erasure](testers-of-loads-and-pages.md) |
 | What is saved? | The difference from the last catalog | Every reader of catalogs would gain a case, and one lost object would break the chain |
 | | **A whole catalog** | About 4 MB for 60,000 namespaces. Restoring, verifying and erasing are unchanged |
 | What is kept? | Every catalog | 500,000 in 30 days |
