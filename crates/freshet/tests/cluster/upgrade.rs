@@ -195,7 +195,10 @@ async fn a_cluster_is_upgraded_rolled_back_and_upgraded_again_without_a_failed_r
     let (tables, ()) = tokio::join!(tenants, upgrade(&cluster, &load, &older));
     println!("{} writes were read back", load.rounds.iter().map(Cell::get).sum::<u64>());
 
-    let unread = tool_of_build(&older, &cluster, "verify", "").await.failed("0 damaged and 3 not");
+    // Every write now records its time, so the older build reads only the restored namespace.
+    let summary = format!("0 damaged and {TENANTS} not");
+    let unread = tool_of_build(&older, &cluster, "verify", "").await.failed(&summary);
+    assert!(unread.stdout.contains("restored: sound"), "{unread:?}");
     assert!(unread.stdout.contains("written by a newer version"), "{unread:?}");
     let archive = Folder::new();
     let backup = format!("backup --to {}", archive.0.path().display());
