@@ -655,3 +655,18 @@ It read the diffs, the merges and the unit tests inside source files, and compar
 | `model/check` | `guess.pml` is added, with its bugs and witnesses | Stricter |
 | The benchmark | `bulk-load` now loads past the log, and its old workload is `bulk-writes` | No check changed. Figures under the old name do not compare |
 | Other commits | Fixtures gain a field, and helpers are more visible. The tests of `self_check.rs` gain two empty fields. Those of the bucket's rate and of the fold policy are only added to, but for the expected failures above | No existing check changed. No counted cost was recorded again |
+
+### After that reading
+
+The same model read these, up to `8a88d2aa`, and ran nothing.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `ab060ddb` | The swing falls to 3 cores again, with a headroom of 2. A follower's expiry and a poll across an upgrade are tested. A released namespace costs no request from a minute after the start. The poller counts loads as changes | Stricter. Four of the five above are restored, though that first minute now has no bound. The test of standby copies is **not restored** |
+| `26dd11c6` | `a_hot_set_that_moves_is_relieved_within_three_seconds` is an expected failure, and must hold from 5 s | **Looser**, and the test was right: [the bug is open](bugs/hot_set_is_relieved_late.md). Also looser than needed, since it panics inside its loop. No check that nodes stay ready is reached, nor the move itself if the first hot set is late |
+| `8abb5555`: `requests_are_held_through_a_short_outage_and_refused_at_once_in_a_long_one` | A second passes between its outages, and 300 ms before its last write | The old test was wrong: it could send that write before the owner had had 3 s of silence. Slightly **looser** than needed, since it may now be sent 0.3 s after the 3 s that L10 promises |
+| `8abb5555`: the other four | A count of requests begins once the writes' note is closed. A helper reads any list of features. A story follows its namespace if that has moved. Nodes with standbys have 28 KiB for 24 | As strict. Only set-ups changed, and the warm queries may still make no request |
+| `8a88d2aa` | After the upgrade an older build can read none of the nine tenants, where it could read six | Follows from the stamp in every write. The count is still exact, none may be called damaged, and the restored namespace must be sound |
+| `a2503590` (not marked) | A restarted following backup may look at idle namespaces in its first 15 s. An erased namespace must come back | **Looser** about the start, whose behaviour was the bug, and stricter about erasure |
+| `8c1effec` record the counted costs | The same tolerance | **Looser**: a first write has 5 PUTs for 4 and 9% more allocations, and an idle cluster sends 12% more bytes and allocates 16% more. A cold query's 12% more allocations are not explained. Stricter in rows reranked, and in the bucket's bytes for steady writes |
+| `d3899ff0`, `2477525f`, `e909b59f`, `f8fa85a8` | A test loses the staged part that its load uses. New cases of loads and examples, another feature that is not built, and lints | As strict, or stricter |
