@@ -670,3 +670,7 @@ The same model read these, up to `8a88d2aa`, and ran nothing.
 | `a2503590` (not marked) | A restarted following backup may look at idle namespaces in its first 15 s. An erased namespace must come back | **Looser** about the start, whose behaviour was the bug, and stricter about erasure |
 | `8c1effec` record the counted costs | The same tolerance | **Looser**: a first write has 5 PUTs for 4 and 9% more allocations, and an idle cluster sends 12% more bytes and allocates 16% more. A cold query's 12% more allocations are not explained. Stricter in rows reranked, and in the bucket's bytes for steady writes |
 | `d3899ff0`, `2477525f`, `e909b59f`, `f8fa85a8` | A test loses the staged part that its load uses. New cases of loads and examples, another feature that is not built, and lints | As strict, or stricter |
+
+The three tests that were looser than needed were then tightened, and nobody has read that. The hot set's runs to its end before it fails as expected, and
+the write in an outage is sent at 3 s. The lost holder's 200 queries are back. Its old check, of one reader for each segment, no longer holds, since two nodes
+may now copy one. So each node may read a segment twice, once for each part.

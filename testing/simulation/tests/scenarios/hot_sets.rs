@@ -125,12 +125,14 @@ fn a_hot_set_that_moves_is_relieved_within_three_seconds() {
         async |client| {
             let names = names(100);
             prepare(client, &names, 3).await;
+            let mut latest = Duration::ZERO;
             for first in [0, 37] {
                 let asked = offer(client, (12.0 * 0.6, 6), || skewed(client, &names, first)).await;
                 assert_relieved_by(&asked, ms(5_000));
-                assert!(last_refusal(&asked) < ms(3_000), "known bug hot_set_is_relieved_late");
+                latest = latest.max(last_refusal(&asked));
             }
             assert!(unready(client).is_empty());
+            assert!(latest < ms(3_000), "known bug hot_set_is_relieved_late");
         },
     );
 }

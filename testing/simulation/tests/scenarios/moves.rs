@@ -94,11 +94,12 @@ fn requests_are_held_through_a_short_outage_and_refused_at_once_in_a_long_one() 
                 sleep(ms(1_000)).await;
 
                 let _cut = world.sever(Place::Processes, Place::Bucket);
+                let three_seconds_in = sleep(ms(3_000));
                 sleep(ms(1_500)).await;
                 assert_eq!(read(ms(2_500)).await, Attempt::Refused(503));
                 assert_eq!(read(ms(100)).await, Attempt::Refused(503));
-                // The owner's last read of the roster may be that much later than the router's.
-                sleep(ms(300)).await;
+                // The owner's last read of the roster may be later than the router's.
+                three_seconds_in.await;
                 let write = client.try_once(router, NAME, remove(1), ms(100)).await;
                 assert_eq!(write, Attempt::Refused(503));
             },

@@ -109,11 +109,24 @@ fn with_room_on_the_disks_a_lost_holders_part_is_searched_on_standby_copies() {
             }
             succeed(client, owner, READ).await;
             assert_eq!(segment_reads(client), 0);
-            read_for(client, UNTIL_SETTLED).await;
+            for _ in 0..200 {
+                succeed(client, owner, READ).await;
+                sleep(ms(100)).await;
+            }
             let is_sound = |(node, is_warm): &(Option<usize>, bool)| {
                 *is_warm && node.is_some_and(|it| it != holder)
             };
             assert!(parts(client).iter().all(is_sound), "{:?}", parts(client));
+            // For all those queries, no node has read a segment more often than it has parts.
+            let mut reads = fleet.world.storage.take_requests();
+            reads.retain(|it| {
+                it.verb == Verb::Get && it.key.contains("/segments/") && it.from != holder
+            });
+            reads.sort_by(|one, other| (&one.key, one.from).cmp(&(&other.key, other.from)));
+            for copy in reads.chunk_by(|one, other| one.key == other.key && one.from == other.from)
+            {
+                assert!(copy.len() <= 2, "{} by {}", copy[0].key, copy[0].from);
+            }
         });
     }
 }
