@@ -262,3 +262,68 @@ The next table has medians. A difference counts only if it is larger than the ol
 | PUTs a second | 69.9 | 2.5 | 63.8 | **9% fewer** | |
 
 The cause of the added GETs was not looked for.
+
+## `b5b110d2` against `78f40ed8`
+
+The method and the commands were those of the last section, on another such machine, and `b5b110d2`'s generator drove both builds. A build's three commands took 219-308 s a round.
+The host was busier in the older build's first two `headline` runs than in any of the newer build's, which flatters the newer build's query figures there. The CPUs waited longest in the newer build's third round.
+
+| `headline` | p50; p99 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | A query's CPU | GETs; PUTs a second | Recall | Stolen | Waited |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `78f40ed8` | 3.39; 23.0 | 37.9 | 451; 598 | 15.9; 1.13 | 0.788 | 434; 406 | 0.999 | 0.85 | 41.0 |
+| | 2.82; 14.8 | 22.0 | 446; 582 | 14.0; 0.82 | 0.697 | 421; 404 | 0.999 | 0.62 | 29.2 |
+| | 2.62; 7.55 | 9.34 | 446; 582 | 13.5; 0.71 | 0.670 | 418; 398 | 0.998 | 0.21 | 44.0 |
+| `b5b110d2` | 2.34; 5.89 | 7.30 | 221; 260 | 12.6; 0.62 | 0.623 | 591; 370 | 0.998 | 0.37 | 12.3 |
+| | 2.30; 5.82 | 7.42 | 219; 258 | 12.5; 0.60 | 0.616 | 579; 362 | 0.996 | 0.25 | 13.2 |
+| | 2.50; 8.96 | 11.3 | 221; 262 | 12.8; 0.95 | 0.632 | 606; 379 | 0.997 | 0.43 | 116 |
+
+| `headline-768` | p50; p99 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | A query's CPU | GETs; PUTs a second | Recall | Stolen | Waited |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `78f40ed8` | 1.73; 5.31 | 6.14 | 446; 598 | 4.29; 0.49 | 0.834 | 337; 169 | 0.999 | 0.01 | 41.0 |
+| | 1.74; 5.50 | 6.27 | 438; 573 | 4.34; 0.61 | 0.848 | 357; 169 | 0.998 | 0.01 | 29.2 |
+| | 1.79; 5.31 | 6.21 | 434; 557 | 4.38; 0.46 | 0.855 | 324; 172 | 0.999 | 0.06 | 44.0 |
+| `b5b110d2` | 1.62; 4.74 | 5.70 | 215; 254 | 4.47; 0.27 | 0.874 | 405; 156 | 0.999 | 0.02 | 12.3 |
+| | 1.62; 4.35 | 5.25 | 215; 254 | 4.31; 0.42 | 0.839 | 400; 153 | 0.999 | 0.01 | 13.2 |
+| | 1.57; 4.42 | 5.25 | 215; 254 | 4.30; 0.30 | 0.841 | 403; 152 | 0.999 | 0.03 | 116 |
+
+| `matters --scale 0.25` | p50; p99 | Hot p99 | Write p50; p99 | Cores: nodes; indexers | A query's CPU; reads | GETs; PUTs a second | Recall | Stolen | Waited |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `78f40ed8` | 2.88; 13.7 | 8.13 | 430; 573 | 1.10; 0.09 | 2.14; 64.0 | 86.8; 69.7 | 0.998 | 0.00 | 41.0 |
+| | 3.55; 17.7 | 11.0 | 422; 549 | 1.23; 0.12 | 2.41; 69.4 | 91.3; 71.2 | 0.998 | 0.00 | 29.2 |
+| | 2.78; 12.8 | 8.45 | 430; 573 | 1.06; 0.09 | 2.10; 60.4 | 88.9; 69.7 | 0.998 | 0.00 | 44.0 |
+| `b5b110d2` | 1.92; 6.40 | 5.25 | 211; 248 | 0.76; 0.07 | 1.48; 34.4 | 108; 62.1 | 0.998 | 0.00 | 12.3 |
+| | 2.43; 6.66 | 6.21 | 211; 248 | 0.89; 0.07 | 1.75; 36.2 | 107; 60.5 | 0.995 | 0.00 | 13.2 |
+| | 2.27; 7.10 | 5.76 | 211; 248 | 0.83; 0.07 | 1.63; 36.7 | 109; 61.9 | 0.998 | 0.00 | 116 |
+
+The only refusals of any run came while `matters` warmed its caches. The newer build's p50 was then the higher in every round, though by less than the older build's range in the median:
+
+| `matters`, warming | p50 | p99 | Refused |
+|---|--:|--:|--:|
+| `78f40ed8` | 12.4, 647, 451 | missed, 2,720, 3,146 | 65 of 3,523, 0, 0 |
+| `b5b110d2` | 893, 713, 672 | 2,654, 2,490, 2,654 | 0, 0, 0 |
+
+The next table has medians. A difference counts only if it is larger than the older build's range, from its lowest run to its highest.
+
+| | `78f40ed8` | Its range | `b5b110d2` | Difference | Target |
+|---|--:|--:|--:|---|---|
+| `headline`: cores, with indexers | 14.8 | 2.8 | 13.2 | None shown | 10: **missed** |
+| A query's CPU | 0.697 | 0.118 | 0.623 | None shown | |
+| Query p50 | 2.82 | 0.77 | 2.34 | None shown | |
+| Query p99 | 14.8 | 15.5 | 5.89 | None shown | 6: met narrowly, in two runs of three |
+| Write p50 | 446 | 5 | 221 | **50% less** | 230: met |
+| Write p99 | 582 | 16 | 260 | **55% less** | 300: met |
+| GETs a second | 421 | 16 | 591 | **40% more** | |
+| PUTs a second | 404 | 8 | 370 | **8% fewer** | |
+| Recall | 0.999 | 0.001 | 0.997 | **0.002 lower**, which is near the rounding | 0.9: met |
+| `headline-768`: a query's CPU | 0.848 | 0.021 | 0.841 | None shown | |
+| Query p99 | 5.31 | 0.19 | 4.42 | **17% less** | |
+| Write p50 | 438 | 12 | 215 | **51% less** | 230: met |
+| Write p99 | 573 | 41 | 254 | **56% less** | 300: met |
+| GETs a second | 337 | 33 | 403 | **20% more** | |
+| PUTs a second | 169 | 3 | 153 | **9% fewer** | |
+| `matters`: a query's CPU | 2.14 | 0.31 | 1.63 | **24% less** | 1.0: **missed** |
+| Query p99 | 13.7 | 4.9 | 6.66 | **51% less** | 12: met |
+| GETs a second | 88.9 | 4.5 | 108 | **21% more** | |
+| PUTs a second | 69.7 | 1.5 | 61.9 | **11% fewer** | |
+
+These runs do not show the cause of the added GETs, or of the lower recall.
