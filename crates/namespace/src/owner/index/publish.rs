@@ -199,4 +199,25 @@ mod tests {
         let checkpoint = Replaces::Checkpoint { info, taken_at: at(5) };
         assert_eq!([4, 5, 6].map(|it| checkpoint.may_be_published_at(at(it))), [false, true, true]);
     }
+
+    /// The publisher drops such folds, but a deletion can come just after it has looked.
+    #[test]
+    fn a_fold_that_a_deletion_has_overtaken_is_not_published() {
+        let at = |slot| Epoch(3).start().advance(slot);
+        let head = Head { position: at(5), ..Head::unwritten() };
+        let state = State {
+            documents: Documents::Absent,
+            tail: Default::default(),
+            properties: Default::default(),
+            pinned_replicas: 0,
+            has_remains: true,
+            was_deleted: true,
+            end: head.position,
+            generation: head.generation,
+            revision: head.revision,
+        };
+        let replaces = Replaces::Entries { first: at(2), count: 3 };
+        let fold = Finished { replaces, products: Vec::new(), receipts: Vec::new() };
+        assert!(Publication::plan(head, &state, vec![fold], 0).steps.is_empty());
+    }
 }
