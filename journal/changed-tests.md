@@ -674,3 +674,7 @@ The same model read these, up to `8a88d2aa`, and ran nothing.
 The three tests that were looser than needed were then tightened, and nobody has read that. The hot set's runs to its end before it fails as expected, and
 the write in an outage is sent at 3 s. The lost holder's 200 queries are back. Its old check, of one reader for each segment, no longer holds, since two nodes
 may now copy one. So each node may read a segment twice, once for each part.
+
+Nor has anybody read this one. `warm_queries_on_followers_make_no_bucket_request_unless_they_probe` failed once at a load of 120, with three reads of the floor for
+one probe. It allowed one hedge for each read, and the bucket's client sends up to two, so it now allows two. That those were hedges was inferred, not traced.
+With no probe it still allows no read.

@@ -408,3 +408,9 @@ One such seed took 69 s of CPU, and met the limit for a hang on a busy machine.
 
 The first 9,000 seeds from 710000000 passed on the code of `2285420e`, in an optimised build. About a third of them have sponsors.
 Earlier, seed 7340169 hung, which showed that a node kept proposing an evicted sponsor. That commit fixes it.
+
+## When the seeds shift
+
+New kinds of operation shifted the seeds, and about half of the planted bugs needed a new one. Hunting each on one thread, with 14 at once, found 94 of 95 in ten minutes.
+`publish-overtaken-fold` survived several hundred seeds. It needs a deletion to take the head's lock between the publisher's two turns at it. Two staged scenarios
+missed that, because a deletion takes the lock for other reasons first. A unit test of the publication's plan now catches it.

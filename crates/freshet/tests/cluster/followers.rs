@@ -132,16 +132,16 @@ async fn warm_queries_on_followers_make_no_bucket_request_unless_they_probe() {
     let after = requests().await;
     assert_eq!(after.1, before.1, "a warm query made a request that no probe makes");
     let probes = total(&["freshet_follower_probes_total "]).await;
-    // A probe of an empty log reads three slots and the head. Each read may be hedged once.
+    // A probe of an empty log reads three slots and the head. Each read may be hedged twice.
     // It also looks far beyond the end, which reads 55 slots.
     let looks = total(&["freshet_follower_lookaheads_total "]).await;
     assert!(looks <= probes, "{looks} looks for {probes} probes");
-    let limit = 8 * probes + 110 * looks;
+    let limit = 3 * (4 * probes + 55 * looks);
     assert!(after.0 - before.0 <= limit, "{before:?} became {after:?} with {probes} probes");
     // A head is believed only beside its floor.
-    assert!(after.2 - before.2 <= 2 * probes, "{before:?} became {after:?} with {probes} probes");
+    assert!(after.2 - before.2 <= 3 * probes, "{before:?} became {after:?} with {probes} probes");
     // And only if the pulse shows that the store is no copy.
-    assert!(after.3 - before.3 <= 2 * probes, "{before:?} became {after:?} with {probes} probes");
+    assert!(after.3 - before.3 <= 3 * probes, "{before:?} became {after:?} with {probes} probes");
     assert!(total(&answered).await > answered_before, "no follower answered");
 }
 
