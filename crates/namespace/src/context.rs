@@ -13,6 +13,7 @@ use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::receipts::bundles::Bundles;
 use freshet_storage::retention::kept_versions::{self, VersionWatch};
 use freshet_storage::verify::scrub::Scrubber;
+use futures::FutureExt;
 
 use crate::Settings;
 use crate::customer_keys::{CustomerKeys, KEY_CHECK_INTERVAL};
@@ -35,6 +36,9 @@ pub(crate) const SETTLE_LIMIT: Duration = Duration::from_secs(120);
 
 /// The pause between rounds of settling, each of which has quick retries of its own.
 const SETTLE_PAUSE: Duration = Duration::from_millis(100);
+
+/// How long one such round waits for a change note.
+const NOTE_ROUND: Duration = Duration::from_secs(5);
 
 /// Folds are put off only while the backlogs have less than one part in this many of their memory.
 const LATE_TAILS_ONE_IN: u64 = 8;
@@ -154,8 +158,12 @@ impl Context {
     /// No change is acknowledged before this has passed. See [`ChangeLog::await_cover`].
     pub(crate) async fn await_change_note(&self) -> Result<(), Error> {
         let Some(cover) = self.changes.await_cover() else { return Ok(()) };
-        let covered = Box::pin(self.host.timeout(SETTLE_LIMIT, cover)).await;
-        covered.map_err(|_| unavailable("the change could not be noted"))
+        let cover = cover.shared();
+        let attempt = || async {
+            let covered = self.host.timeout(NOTE_ROUND, cover.clone()).await;
+            covered.map_err(|_| unavailable("the change could not be noted"))
+        };
+        Box::pin(self.persist(attempt)).await
     }
 
     /// The time, for a router that is to probe a client's connection.

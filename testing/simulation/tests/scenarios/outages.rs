@@ -82,6 +82,23 @@ fn an_outage_of_half_an_hour_closes_no_namespace_however_seldom_it_is_asked_for(
     told.unwrap();
 }
 
+/// The entry is in the log when the bucket goes away, and no note of changed names covers it.
+#[test]
+fn an_outage_that_holds_up_a_change_note_closes_no_namespace() {
+    tell(with_sponsors, async |client| {
+        let (world, (owner, _)) = (&client.fleet.world, create_and_settle(client).await);
+        succeed(client, owner, remove(1)).await;
+        let no_notes = world.refuse_markers(owner);
+        succeed(client, owner, remove(2)).await;
+        sleep(ms(35_000)).await;
+        assert_eq!(client.try_once(owner, NAME, remove(3), ms(1_000)).await, Attempt::Unknown);
+        let outage = world.sever(Place::Processes, Place::Bucket);
+        expect_quick_answers(client, ms(150_000), ms(5_000)).await;
+        drop((no_notes, outage));
+        client.perform(NAME, remove(4)).await;
+    });
+}
+
 #[test]
 fn followers_go_on_answering_in_an_outage() {
     tell(with_sponsors, async |client| {
