@@ -678,3 +678,12 @@ may now copy one. So each node may read a segment twice, once for each part.
 Nor has anybody read this one. `warm_queries_on_followers_make_no_bucket_request_unless_they_probe` failed once at a load of 120, with three reads of the floor for
 one probe. It allowed one hedge for each read, and the bucket's client sends up to two, so it now allows two. That those were hedges was inferred, not traced.
 With no probe it still allows no read.
+
+A second model then read those four, and the unit test that now catches `publish-overtaken-fold`.
+
+| Test | Verdict |
+|---|---|
+| The hot set's, and the lost holder's | Tighter than they were. The lost holder's bound is a flat two reads |
+| `requests_are_held_through_a_short_outage_and_refused_at_once_in_a_long_one` | Its timing is **looser** than at first, and the old test was wrong |
+| `warm_queries_on_followers_make_no_bucket_request_unless_they_probe` | **Looser.** The old bound was wrong, but a third read that is no hedge would pass. So each read beyond a probe's own must now be one that a node counted as a resend |
+| `publish-overtaken-fold` | **Looser** from end to end, since no seed catches it |

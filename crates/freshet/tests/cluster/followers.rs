@@ -38,9 +38,9 @@ pub async fn answered(client: &Client, proof: &str) -> u64 {
 /// The value of the metric whose line has all the `wanted` parts.
 async fn counter(client: &Client, wanted: &[&str]) -> u64 {
     let page = client.get("/metrics").await.unwrap().body;
-    let mut lines = str::from_utf8(&page).unwrap().lines().filter(|it| !it.starts_with('#'));
-    let line = lines.find(|line| wanted.iter().all(|part| line.contains(part)));
-    line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
+    let lines = str::from_utf8(&page).unwrap().lines().filter(|it| !it.starts_with('#'));
+    let lines = lines.filter(|line| wanted.iter().all(|part| line.contains(part)));
+    lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
 }
 
 #[tokio::test]
@@ -123,6 +123,11 @@ async fn warm_queries_on_followers_make_no_bucket_request_unless_they_probe() {
         requests().await.1 == earlier
     })
     .await;
+    let resent = async || {
+        let of = async |cause| total(&["freshet_bucket_requests_total{", cause]).await;
+        of("\"hedge\"").await + of("\"hang\"").await + of("\"retry\"").await
+    };
+    let resent_before = resent().await;
     let (before, answered_before) = (requests().await, total(&answered).await);
     for index in 0..90 {
         let query = json!({"rank_by": ["vector", "ANN", table.vector(index, 1)], "top_k": 10,
@@ -132,16 +137,23 @@ async fn warm_queries_on_followers_make_no_bucket_request_unless_they_probe() {
     let after = requests().await;
     assert_eq!(after.1, before.1, "a warm query made a request that no probe makes");
     let probes = total(&["freshet_follower_probes_total "]).await;
-    // A probe of an empty log reads three slots and the head. Each read may be hedged twice.
-    // It also looks far beyond the end, which reads 55 slots.
     let looks = total(&["freshet_follower_lookaheads_total "]).await;
     assert!(looks <= probes, "{looks} looks for {probes} probes");
-    let limit = 3 * (4 * probes + 55 * looks);
-    assert!(after.0 - before.0 <= limit, "{before:?} became {after:?} with {probes} probes");
-    // A head is believed only beside its floor.
-    assert!(after.2 - before.2 <= 3 * probes, "{before:?} became {after:?} with {probes} probes");
-    // And only if the pulse shows that the store is no copy.
-    assert!(after.3 - before.3 <= 3 * probes, "{before:?} became {after:?} with {probes} probes");
+    // A probe of an empty log reads three slots and the head. A look far beyond the end reads 55 slots.
+    // A head is believed only beside its floor, and only if the pulse shows that the store is no copy.
+    let made_and_needed = [
+        (after.0 - before.0, 4 * probes + 55 * looks),
+        (after.2 - before.2, probes),
+        (after.3 - before.3, probes),
+    ];
+    // Any more must be resends of those, which a read has at most two of.
+    let extra: u64 =
+        made_and_needed.iter().map(|(made, needed)| made.saturating_sub(*needed)).sum();
+    assert!(extra <= resent().await - resent_before, "{made_and_needed:?}");
+    assert!(
+        made_and_needed.iter().all(|(made, needed)| *made <= 3 * needed),
+        "{made_and_needed:?}"
+    );
     assert!(total(&answered).await > answered_before, "no follower answered");
 }
 
