@@ -161,7 +161,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Availability | While the bucket is slow for everybody, a node that has lost it is evicted only after three round trips | [shared_slowness](bugs/shared_slowness.md) |
 | Availability | A new connection to a port that idle ones or a new flood have filled waits up to 3 s, where it was one | [small_port_fails_handover](bugs/small_port_fails_handover.md) |
 | Format | All is behind one stored feature, `corrections-1`. Upgrading takes one full stop, and cannot be rolled back. Old data stays readable | [older_build](bugs/older_build.md) |
-| Format | Each namespace has a floor, and each process a pulse. Heads, entries and seals name their namespace, and an object of receipts holds its own id. Heads and the roster have [new fields](../docs/internals/formats.md) | [wrong_head](bugs/wrong_head.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [other_receipts](bugs/other_receipts.md) |
+| Format | Each namespace has a floor, and each process a pulse. Heads, entries and seals name their namespace, and an object of receipts holds its own id. Heads and the roster have [new fields](../crates/storage/README.md) | [wrong_head](bugs/wrong_head.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [other_receipts](bugs/other_receipts.md) |
 | Format | Heads record their claims and their unfinished copies. Entries, floors and object ids carry a claim's stamp. Each name has a tiny object under `names/` | [head_of_another_cluster](bugs/head_of_another_cluster.md), [source_deleted_during_copy](bugs/source_deleted_during_copy.md), [missing_head](bugs/missing_head.md) |
 | Format | Receipts have new kinds, which hold the request's hash or an encrypted answer | [reused_key](bugs/reused_key.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
 | Format | A keyed update leaves a second receipt, which holds the whole schema. A head records the checksums of an earlier build's unindexed entries | [resent_update_describes_the_present](bugs/resent_update_describes_the_present.md), [older_objects_name_no_owner](bugs/older_objects_name_no_owner.md) |

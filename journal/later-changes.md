@@ -37,7 +37,7 @@
   and `--access monitor` for `freshet key`. An older build does not start on a key file that has these.
 - A renewed TLS certificate is used without a restart, and every metric has its `# HELP`.
 - Once `format-6` is on, each log entry is stored under
-  [two keys](../docs/internals/bad-store.md#two-keys-for-each-slot). A write on a node with sponsors then takes one
+  [two keys](../crates/bucket/README.md#two-keys-for-each-slot). A write on a node with sponsors then takes one
   round trip to the bucket, where it took two to four, and the loss of any one object of a log costs nothing. The log
   makes twice the PUTs, and a takeover takes one more round trip.
 - Idle namespaces answer sooner. A hybrid query takes three round trips to the bucket, and two on the node that released

@@ -7,7 +7,7 @@ have newer ones, as [the later timings](timings.md) do for the main job.
 ## Recall
 
 - The measured recall is a sample's mean. Until there are a few hundred audits it can be 0.02 from the truth.
-- A search's cost [grows in proportion](../docs/internals/search.md#what-a-search-costs) to the rows that match. If very
+- A search's cost [grows in proportion](../docs/search.md#what-a-search-costs) to the rows that match. If very
   many are exact copies of the nearest, it can take over twice as long as `kNN`.
 
 ## Failures and restarts

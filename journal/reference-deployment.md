@@ -56,7 +56,7 @@ of a million rows would need two to six times the nodes. If *all* data is in use
 2. **Indexes that do not fit in memory.** Compressed vectors stay longest, and take 110 bytes a row at 768 dimensions.
    With room for only those, a query takes twice the CPU and reads (M). Without them it reads about 10 MB for 130,000
    rows.
-3. **Very large namespaces.** A search's cost [grows in proportion](../docs/internals/search.md#what-a-search-costs) to
+3. **Very large namespaces.** A search's cost [grows in proportion](../docs/search.md#what-a-search-costs) to
    the rows that match. With a busiest namespace of a million rows of 128 dimensions, four nodes on 32 cores
    [are full at 20,000 queries a second](../README.md#speed) (M).
 4. **Warming.** A node warms at most about 500 MB a second, so a lost node's 0.7 TB in use takes its eight peers three

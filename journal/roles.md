@@ -9,7 +9,7 @@ each reached into that type.
 
 ## The design
 There are three crates: `storage` (what is in the bucket), `namespace` (one open namespace) and `ownership` (who has it).
-[ARCHITECTURE.md](../docs/internals/ownership.md#followers) describes the types. These were the choices. None was a trade of speed, so the
+[ARCHITECTURE.md](../crates/ownership/README.md#followers) describes the types. These were the choices. None was a trade of speed, so the
 options that lost were thought through and not built.
 
 **Freshness is an argument, not a field.** A replica could have held its way of being fresh. But a standby has none, and a replica gains

@@ -3,7 +3,7 @@
 **Problem.** Legal research needs exact words, citations and phrases as much as it needs similar passages. `full_text_search` was accepted and did
 nothing. Keyword search has to keep the promises that the rest does: every acknowledged write is seen, and indexing changes no answer.
 
-The layout is in [formats.md](../docs/internals/segments.md#texts), and the code in [`model/text`](../crates/model/src/text),
+The layout is in [formats.md](../crates/search/README.md#texts), and the code in [`model/text`](../crates/model/src/text),
 [`index/text`](../crates/search/src/index/text) and [`query/scored`](../crates/search/src/query/scored). Unless a row says otherwise, only one design was built,
 and the alternatives were rejected by argument. [The rest of the query language](query-language.md) has a page of its own.
 

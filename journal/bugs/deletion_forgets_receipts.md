@@ -20,7 +20,7 @@ Such a deletion lists the log, and reads it 16 MiB at a time for its receipts al
 Its two tests were seen to fail without the fix, and to pass with it.
 
 That left the receipts which cannot be had: an entry or an object of receipts is lost or damaged, an entry is too large for the node, or the node has no room for the oldest.
-The deletion now saves a [gap](../../docs/internals/formats.md#receipts) in their place, which expires when they would have. Until then, a change that matches no receipt is told that its outcome is unknown,
+The deletion now saves a [gap](../../crates/storage/README.md#receipts) in their place, which expires when they would have. Until then, a change that matches no receipt is told that its outcome is unknown,
 unless it has a key and a count of 0. A count of 0 alone is refused too, but the Python and TypeScript SDKs are then [deferred](../deferrals-and-probes.md), which gives a live call a key and a late attempt nothing.
 A deletion, and the lifting of a hold, go by the same rule if an object of receipts is lost. `freshet import` [numbers its resends](import_resend_passes_the_gap.md), and so does `freshet erase`, whose purge a gap used to refuse.
 

@@ -19,7 +19,7 @@ Receipts were stored under the customer's key. A write failed if it could not re
 
 ## Fix
 
-What identifies a request is [stored outside the key](../../docs/internals/formats.md#receipts), and only answers with ids or text are under it. In such a namespace, a deletion or a setting that changes nothing keeps its receipt out of the log.
+What identifies a request is [stored outside the key](../../crates/storage/README.md#receipts), and only answers with ids or text are under it. In such a namespace, a deletion or a setting that changes nothing keeps its receipt out of the log.
 A deletion and a lift are also judged by the receipts of a log that is not loaded, so a damaged hold is as safe as a revoked one. An earlier build's object that cannot be read counts as a gap, and every gap refuses a key unless its count is 0.
 
 ## Cost

@@ -16,7 +16,7 @@ Receipts last five minutes. The documents said that the SDKs' default timeouts k
 
 ## Fix
 
-Before receipts are dropped, a short hash of each goes into a [digest](../../docs/internals/formats.md#digests) in the bucket, which the head names for a day, through any deletion.
+Before receipts are dropped, a short hash of each goes into a [digest](../../crates/storage/README.md#digests) in the bucket, which the head names for a day, through any deletion.
 An attempt with its client's key, or a count above 0, looks there, and in the expired receipts that are not digested yet, before it is queued. If it finds its hash, it changes nothing.
 At first only the count led there, so a program that repeated a call under its key was stopped for only five minutes. [Lost receipts](revoked_log_is_never_digested.md) count for a day too.
 

@@ -23,8 +23,8 @@ const POSITION: Position = Position { epoch: Epoch(3), slot: Slot(70_000) };
 const ENGLISH: &str = concat!(
     include_str!("../../../docs/guarantees.md"),
     include_str!("../../../docs/tools.md"),
-    include_str!("../../../docs/internals/segments.md"),
-    include_str!("../../../docs/internals/formats.md"),
+    include_str!("../../search/README.md"),
+    include_str!("../README.md"),
     include_str!("../../../docs/api/keywords.md"),
 );
 

@@ -35,7 +35,7 @@ impl Version {
 /// Every mark in a segment. It has no version if only an index holds it, and no record.
 pub(crate) type Versions = BTreeMap<Mark, Option<Version>>;
 
-/// The tags of a record's values, as in `docs/internals/segments.md`.
+/// The tags of a record's values, as in `crates/search/README.md`.
 const INT: u8 = 1;
 const UINT: u8 = 2;
 
