@@ -216,6 +216,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Pricing the reference deployment](reference-deployment.md)
 - [The load generator](load-generator.md)
 - [A benchmark of the reference load](casewise-benchmark.md)
+- [Queries a core, beside Qdrant's engine and pgvector](beside-the-peers.md)
 - [Measuring recall](measuring-recall.md)
 - [Recall on classes of data that the index had not seen](unseen-classes.md)
 - [Measuring data that does not fit in memory](measuring-caches.md)
