@@ -207,6 +207,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [An hour's search for leaks](soak.md)
 - [The known crashes and hangs, and their leads](leads-of-hangs.md)
 - [Following the manual as a newcomer](reading-the-manual.md)
+- [A shorter manual](shorter-manual.md)
 - [Trying to break sponsors and the sieve](breaking-sponsors-and-sieve.md)
 - [Counting costs instead of timing them](counted-costs.md)
 

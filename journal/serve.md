@@ -52,6 +52,17 @@ It is ready in 0.3 s. After `kill -9` it answered a query in 0.7 s, and took a w
 
 From an empty folder to the manual's hybrid query took 15 s, once: 3 s for the environment, 10 s for `pip install` of the wheel and the SDK from a nearby cache, and 2 s for the program.
 
+That was repeated with a plain release build of `02939273`, whose wheel has 34 MB. Each run had a new folder outside the checkout, a new environment and no cache of pip's own.
+It had one core of a machine with a load of 80-95, and the example ran with only that environment on its `PATH`. The SDK came from a nearby cache, so a slow link would add to the install.
+
+| Seconds | `python -m venv` | `pip install` of the wheel and the SDK | Start, write and hybrid query | In all |
+|---|--:|--:|--:|--:|
+| First run | 4.8 | 13.1 | 1.1 | 19.0 |
+| Second | 4.5 | 12.3 | 1.4 | 18.2 |
+| Third | 5.3 | 9.8 | 1.3 | 16.5 |
+
+The target was 60 s. Somebody must still build the wheel first, since none is published.
+
 ## A full drive, and a lost cache
 
 A tester filled the drive through the API, and could not empty it again, since a deletion begins with a write. Refusing log entries in the store was the first idea.
