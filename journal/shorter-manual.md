@@ -2,7 +2,7 @@
 
 ## The problem
 
-The manual had grown from 49,800 words at `78f40ed8` to 60,900, by `wc -w` of `docs/**/*.md`. The aim was 42,000, for a reader who is deciding whether to use Freshet,
+The manual had grown from 49,800 words at `78f40ed8` to 60,800, by `wc -w` of `docs/**/*.md`. The aim was 42,000, for a reader who is deciding whether to use Freshet,
 with no limit left out and no tested example removed.
 
 ## What was done
@@ -10,8 +10,8 @@ with no limit left out and no tested example removed.
 | Step | Words |
 |---|--:|
 | Eight pages for contributors moved, unchanged, beside the code: formats, segments, ownership, a bad store, collection, sharing a node, testing and names | 13,500 |
-| Passages of users' pages moved there too: the cache's policy, the routing of queries, thresholds of health, the vector index's parameters, and a backup's doubtful cases. Each left a summary | 2,800 |
-| Cut, net of those summaries | 3,400 |
+| Passages of users' pages moved there too: the cache's policy, the routing of queries, thresholds of health, the vector index's parameters, and a backup's doubtful cases. Each left a summary | 2,900 |
+| Cut, net of those summaries | 3,200 |
 
 **So five sixths of the gain is a move, and not a cut.** The pages were terse already, and most of their length was limits and rules. What did go:
 
