@@ -243,6 +243,7 @@ impl Rounds {
         Some(Facts {
             nodes: [node(self.owner)?].into_iter().chain(others.filter_map(node)).collect(),
             is_in_use: layout.heat.is_some(),
+            is_in_outage: context.cluster.is_in_outage(),
             may_overfill: now > self.last_whole + TIME_TO_RESTART,
             now,
         })

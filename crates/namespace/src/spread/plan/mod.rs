@@ -53,6 +53,8 @@ pub(crate) struct Facts {
     pub nodes: Vec<Node>,
     /// If it is not, nothing is downloaded, and so nothing is waited for.
     pub is_in_use: bool,
+    /// Then no node can download anything, so a move is waited for however long it takes.
+    pub is_in_outage: bool,
     /// Segments have lacked a holder for so long that it is unlikely to be back.
     pub may_overfill: bool,
     pub now: Instant,
@@ -151,11 +153,12 @@ pub(crate) fn plan(facts: &Facts, segments: &mut [Placement]) {
 fn advance_move(facts: &Facts, segment: &mut Placement) {
     let node = |id| facts.place_of(id).map(|place| &facts.nodes[place]);
     if let Some(next) = node(segment.next) {
-        let since = *segment.moving_since.get_or_insert(facts.now);
+        let since = segment.moving_since.filter(|_| !facts.is_in_outage).unwrap_or(facts.now);
+        segment.moving_since = Some(since);
         let limit =
             MAX_WARMING + Duration::from_secs(segment.info.bytes / MIN_WARMING_BYTES_PER_SECOND);
         let wanted = node(segment.holder).map_or(State::Cold, |holder| holder.state(segment));
-        if facts.is_in_use
+        if (facts.is_in_use || facts.is_in_outage)
             && next.state(segment) < wanted.min(State::Disk)
             && facts.now < since + limit
         {

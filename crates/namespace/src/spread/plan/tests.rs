@@ -14,7 +14,13 @@ fn facts(nodes: u64) -> Facts {
         is_willing: true,
     };
     let nodes = (0..nodes).map(node).collect();
-    Facts { nodes, is_in_use: true, may_overfill: false, now: Instant::default() }
+    Facts {
+        nodes,
+        is_in_use: true,
+        is_in_outage: false,
+        may_overfill: false,
+        now: Instant::default(),
+    }
 }
 
 fn segments(sizes: impl IntoIterator<Item = u64>) -> Vec<Placement> {
@@ -115,6 +121,25 @@ fn a_warm_holder_serves_a_segment_until_the_next_one_has_it() {
     assert_eq!(holders(&segments), [Some(0); 2]);
     settle(&mut facts, &mut segments);
     assert_eq!(bytes_on(1, &segments), 4_000);
+}
+
+#[test]
+fn no_segment_goes_to_a_cold_node_in_an_outage_or_as_that_ends() {
+    for is_in_use in [true, false] {
+        let mut facts = Facts { is_in_use, is_in_outage: true, ..facts(2) };
+        let mut segments = segments([4_000, 4_000]);
+        let cached = segments.iter().map(|it| (it.info.contents, State::Memory));
+        facts.nodes[0].cached = cached.collect();
+        let mut plan_after = |time, facts: &mut Facts| {
+            facts.now = facts.now + time;
+            plan(facts, &mut segments);
+            bytes_on(1, &segments)
+        };
+        assert!((0..5).all(|_| plan_after(MAX_WARMING, &mut facts) == 0));
+        (facts.is_in_use, facts.is_in_outage) = (true, false);
+        assert_eq!(plan_after(MAX_WARMING / 2, &mut facts), 0);
+        assert_eq!(plan_after(MAX_WARMING, &mut facts), 4_000);
+    }
 }
 
 #[test]
