@@ -160,6 +160,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Floods: keys take turns at the port, the bucket and the caches](floods.md)
 - [Surges, stalls, and turns on the network threads](surges-and-stalls.md)
 - [Hot sets, slow machines, and the reference load on many machines](hot-sets.md)
+- [Followers that pass the feed on](relays.md)
 - [Standby copies, spikes, and a failure at 70% of capacity](standby-copies.md)
 - [One controller, and a handover in which no query waits](placement.md)
 - [Shedding: placement that copes with skew](shedding.md)

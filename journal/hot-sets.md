@@ -110,6 +110,8 @@ The ingesting namespace's answers took 5 s at the median, mostly in its generato
 Also, the 250 standbys downloaded at up to 3 GB a second in each run's first minute, since they had gone between the runs. How much of the others' p99 that caused is not known.
 
 ### What to try next
+[All three have been built since](relays.md).
+
 - **Followers pass the feed on,** so that the owner sends it twice and not once for each. Until then an ingesting namespace's replicas should be capped by its rate of writes.
-- **Count reads of the disk as work.** With few writes, five replicas filled their drives while their cores looked idle. [A patch](prototypes/disk-reads-as-work.patch) does so. It was left out, since more replicas would hurt where the link is the limit.
+- **Count reads of the disk as work.** With few writes, five replicas filled their drives while their cores looked idle. It was left out at first, since more replicas would hurt where the link is the limit.
 - **Routers should see a drive's queue.** They choose by the wait for a thread, which was zero on those replicas.

@@ -5,6 +5,10 @@
 //!
 //! Followers pull, each at its own pace, from one bounded queue. The owner only ever adds to that
 //! queue, so it never waits for a follower. One that misses an item reads it from the bucket.
+//!
+//! A link carries a busy namespace's entries only a few times over. So a large entry goes to the first two
+//! followers that pull it, and the others are told which follower to fetch it from, two to each. Every entry
+//! thus gets a tree of its own, which has the quickest followers at its root and lacks those that have stopped.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -27,11 +31,17 @@ use crate::state::{State, schema_backlog_bytes};
 
 /// A pull that finds no news is answered after this long, so that each side knows the other is there.
 pub(crate) const MAX_PULL_WAIT: Duration = Duration::from_millis(500);
+/// Long enough to send a full feed.
+pub(crate) const PULL_LIMIT: Duration = MAX_PULL_WAIT.saturating_mul(6);
 /// A follower that has not pulled for this long is forgotten, and nothing more is kept for it.
 const MAX_ABSENCE: Duration = Duration::from_secs(2);
 /// What is kept for the slowest follower. The newest item is kept whatever its size.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
+pub(crate) const MAX_QUEUED_BYTES: usize = 32 << 20;
 const MAX_QUEUED_ITEMS: usize = 1024;
+/// How many times the owner, and then each follower, sends a large entry.
+const FAN_OUT: usize = 2;
+/// A smaller entry is not worth a call of its own.
+pub(crate) const MIN_RELAYED_BYTES: usize = 64 << 10;
 
 /// How far an owner has applied the log. Later values are greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,6 +101,9 @@ pub struct Pull {
     pub(crate) follower: Incarnation,
     /// From the last news that it had.
     pub(crate) cursor: Option<Cursor>,
+    /// Whether it can fetch entries from other followers, and pass them on. An older build cannot.
+    #[serde(default)]
+    pub(crate) relays: bool,
 }
 
 /// What a follower has been told by one owner.
@@ -112,6 +125,9 @@ pub struct News {
     /// How many followers download a new segment before this one does.
     #[serde(default)]
     pub(crate) turn: u32,
+    /// Whether other followers may come to this one for the large entries among `items`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_relay: bool,
     /// See [`Feed::handed_over_at`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) handed_over_at: Option<Position>,
@@ -122,6 +138,8 @@ pub struct News {
 pub(crate) enum Item {
     /// An entry as it is stored, and the schema after it.
     Entry { position: Position, schema: Arc<Schema>, body: Bytes },
+    /// An entry of so many bytes, to be fetched from another follower.
+    Relayed { position: Position, schema: Arc<Schema>, bytes: usize, from: Incarnation },
     /// A segment that a head is about to name.
     Segment(Box<SegmentInfo>),
 }
@@ -131,8 +149,32 @@ impl Item {
         match self {
             // The queue shares one schema among its entries, but the news has a copy for each.
             Self::Entry { schema, body, .. } => body.len() + schema_backlog_bytes(schema) as usize,
-            Self::Segment(_) => 0,
+            Self::Relayed { .. } | Self::Segment(_) => 0,
         }
+    }
+}
+
+struct Queued {
+    item: Item,
+    /// The followers that have been told of it and can pass it on, in that order.
+    relays: Vec<Incarnation>,
+}
+
+impl Queued {
+    /// The item as `follower` is to get it. That is only ever sent to one that was told before it,
+    /// even if it pulls again, so no two wait for each other.
+    fn relay_to(&mut self, follower: Incarnation) -> Item {
+        let Item::Entry { position, schema, body } = &self.item else { return self.item.clone() };
+        if body.len() < MIN_RELAYED_BYTES {
+            return self.item.clone();
+        }
+        let place = self.relays.iter().position(|it| *it == follower).unwrap_or_else(|| {
+            self.relays.push(follower);
+            self.relays.len() - 1
+        });
+        let Some(parent) = (place / FAN_OUT).checked_sub(1) else { return self.item.clone() };
+        let (position, schema, from) = (*position, schema.clone(), self.relays[parent]);
+        Item::Relayed { position, schema, bytes: body.len(), from }
     }
 }
 
@@ -149,7 +191,7 @@ pub(crate) struct Feed {
 struct Queue {
     epoch: Epoch,
     head: Arc<Head>,
-    items: VecDeque<Item>,
+    items: VecDeque<Queued>,
     /// The number of the oldest of `items`.
     first_item: u64,
     bytes: usize,
@@ -190,7 +232,7 @@ impl Feed {
 
     /// Keeps items for `follower` as if it had just pulled.
     pub fn expect(&self, follower: Incarnation) {
-        self.queue.lock().subscribe(&Pull { follower, cursor: None }, self.now());
+        self.queue.lock().subscribe(&Pull { follower, cursor: None, relays: false }, self.now());
     }
 
     pub async fn pull(&self, pull: Pull) -> Result<News, Error> {
@@ -200,11 +242,8 @@ impl Feed {
         loop {
             // Read first, so that every entry that it counts has been queued.
             let applied = self.replica.read(Applied::of)?;
-            let (news, turn) = {
-                let queue = self.queue.lock();
-                (queue.news(pull.cursor, applied), queue.followers.range(..pull.follower).count())
-            };
-            let news = News { handed_over_at: self.handed_over_at, turn: turn as u32, ..news };
+            let news = self.queue.lock().news(&pull, applied);
+            let news = News { handed_over_at: self.handed_over_at, ..news };
             if Some(news.cursor) != pull.cursor {
                 return Ok(news);
             }
@@ -236,7 +275,7 @@ impl Queue {
 
     fn push(&mut self, item: Item, now: Instant) {
         self.bytes += item.bytes();
-        self.items.push_back(item);
+        self.items.push_back(Queued { item, relays: Vec::new() });
         self.trim(now);
     }
 
@@ -252,7 +291,7 @@ impl Queue {
         self.followers.retain(|_, follower| now - follower.heard_at < MAX_ABSENCE);
         let wanted = self.followers.values().map(|it| it.next_item).min().unwrap_or(u64::MAX);
         while (self.first_item < wanted || self.is_overfull())
-            && let Some(item) = self.items.pop_front()
+            && let Some(Queued { item, .. }) = self.items.pop_front()
         {
             self.bytes -= item.bytes();
             self.first_item += 1;
@@ -268,15 +307,19 @@ impl Queue {
         cursor.filter(|cursor| cursor.applied.end.epoch == self.epoch)
     }
 
-    fn news(&self, cursor: Option<Cursor>, applied: Applied) -> News {
-        let (cursor, revision) = (self.own(cursor), self.head.revision);
+    fn news(&mut self, pull: &Pull, applied: Applied) -> News {
+        let (cursor, revision) = (self.own(pull.cursor), self.head.revision);
         let seen = cursor.map_or(0, |cursor| cursor.next_item.saturating_sub(self.first_item));
         let next_item = self.first_item + self.items.len() as u64;
+        let is_relay = pull.relays && self.followers.len() > FAN_OUT;
+        let tell =
+            |it: &mut Queued| if is_relay { it.relay_to(pull.follower) } else { it.item.clone() };
         News {
             head: cursor.is_none_or(|it| it.revision != revision).then(|| self.head.clone()),
-            items: self.items.iter().skip(seen as usize).cloned().collect(),
+            items: self.items.iter_mut().skip(seen as usize).map(tell).collect(),
             cursor: Cursor { applied, revision, next_item },
-            turn: 0,
+            turn: self.followers.range(..pull.follower).count() as u32,
+            is_relay,
             handed_over_at: None,
         }
     }
@@ -289,6 +332,9 @@ mod tests {
 
     use super::*;
 
+    const OWNER: u64 = 0;
+    const OLDER_BUILD: u64 = 99;
+
     fn entry(bytes: usize) -> Item {
         let schema = Arc::new(Schema::new(ScalarType::Uint, Default::default(), vec![]));
         Item::Entry { position: Epoch(0).start(), schema, body: vec![0; bytes].into() }
@@ -296,8 +342,39 @@ mod tests {
 
     fn pull(queue: &mut Queue, token: u64, cursor: Option<Cursor>) -> News {
         let follower = Incarnation { admitted: RosterVersion(1), token };
-        queue.subscribe(&Pull { follower, cursor }, Instant::default());
-        queue.news(cursor, Applied { generation: Generation(0), end: Epoch(0).start() })
+        let pull = Pull { follower, cursor, relays: token != OLDER_BUILD };
+        queue.subscribe(&pull, Instant::default());
+        queue.news(&pull, Applied { generation: Generation(0), end: Epoch(0).start() })
+    }
+
+    /// Whom each of the followers is to get an entry of `bytes` from, if they pull it in that order.
+    fn sources<const N: usize>(bytes: usize, order: [u64; N]) -> [u64; N] {
+        let queue = &mut Queue::new(&Head::unwritten());
+        order.iter().for_each(|token| drop(pull(queue, *token, None)));
+        queue.push(entry(bytes), Instant::default());
+        order.map(|token| match &pull(queue, token, None).items[..] {
+            [Item::Entry { .. }] => OWNER,
+            [Item::Relayed { from, .. }] => from.token,
+            items => panic!("{items:?}"),
+        })
+    }
+
+    #[test]
+    fn nobody_sends_a_large_entry_more_than_twice_and_the_first_to_pull_pass_it_on() {
+        let sources = sources(MIN_RELAYED_BYTES, [7, 3, 1, 2, 4, 5, 6]);
+        assert_eq!(sources, [OWNER, OWNER, 7, 7, 3, 3, 1]);
+    }
+
+    #[test]
+    fn a_follower_that_pulls_again_is_not_sent_to_those_that_wait_for_it() {
+        assert_eq!(sources(MIN_RELAYED_BYTES, [1, 2, 3, 4, 1, 3]), [OWNER, OWNER, 1, 1, OWNER, 1]);
+    }
+
+    #[test]
+    fn small_entries_and_older_builds_are_left_out_of_relaying() {
+        assert_eq!(sources(MIN_RELAYED_BYTES - 1, [1, 2, 3, 4]), [OWNER; 4]);
+        let sources = sources(MIN_RELAYED_BYTES, [OLDER_BUILD, 1, 2, 3, OLDER_BUILD]);
+        assert_eq!(sources, [OWNER, OWNER, OWNER, 1, OWNER]);
     }
 
     #[test]

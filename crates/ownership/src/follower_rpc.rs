@@ -7,11 +7,14 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_cluster::Incarnation;
 use freshet_model::{Error, Name};
 use freshet_namespace::{
     Confirmation, Failure, Follower, News, Pull, Replica, Upstream, no_longer_owner,
 };
+use freshet_storage::errors::unavailable;
+use freshet_storage::position::Position;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -96,6 +99,16 @@ pub(crate) async fn feed(registry: &Registry, name: &Name, pull: Pull) -> Result
     owned.owner.pull(pull).await.map(Reply::News)
 }
 
+/// A follower's answer to another that wants an entry.
+pub(crate) async fn pass_on(
+    registry: &Registry,
+    name: &Name,
+    position: Position,
+) -> Result<Reply, Error> {
+    let entry = registry.follower(name).map(|follower| follower.pass_on(position));
+    entry.ok_or_else(|| unavailable("it is not followed here"))?.await.map(Reply::Entry)
+}
+
 /// The follower's end. The registry holds the follower, so this must not hold the registry.
 struct Peers(Weak<Registry>);
 
@@ -143,6 +156,21 @@ impl Upstream for Peers {
             match peer::ask(&context, owner, Message::Pull(name.clone(), pull)).await? {
                 Reply::News(news) => Ok(news),
                 _ => Err(no_longer_owner()),
+            }
+        })
+    }
+
+    fn fetch<'a>(
+        &'a self,
+        name: &'a Name,
+        relay: Incarnation,
+        position: Position,
+    ) -> BoxFuture<'a, Result<Bytes, Error>> {
+        Box::pin(async move {
+            let context = self.0.upgrade().ok_or_else(no_longer_owner)?.context.clone();
+            match peer::ask(&context, relay, Message::PassOn(name.clone(), position)).await? {
+                Reply::Entry(body) => Ok(body),
+                _ => Err(unavailable("the relay has no such entry")),
             }
         })
     }

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_cluster::{Incarnation, Rpc, Service, Standing};
 use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
@@ -73,6 +74,8 @@ pub(crate) enum Message {
     Changes,
     /// Give the page of markers that follows this key.
     Markers(Option<String>),
+    /// Pass on this entry of the feed. It is sent only to a follower whose pulls say that it relays.
+    PassOn(Name, Position),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +107,8 @@ pub(crate) enum Reply {
     Changes(Unstored),
     /// Their keys.
     Markers(Vec<String>),
+    /// As it is stored.
+    Entry(Bytes),
 }
 
 /// How much an open namespace holds.
@@ -161,7 +166,7 @@ pub fn subject(body: &[u8]) -> Subject {
     match envelope::decode(body) {
         Ok(Message::Prepare(..)) => Subject::Preparation,
         Ok(Message::Confirm { .. } | Message::ConfirmAll { .. }) => Subject::Question,
-        Ok(Message::Pull(..)) => Subject::Feed,
+        Ok(Message::Pull(..) | Message::PassOn(..)) => Subject::Feed,
         _ => Subject::Other,
     }
 }

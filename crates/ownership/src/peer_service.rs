@@ -58,6 +58,9 @@ async fn reply_to(
         Message::Markers(after) => return sweeper.pages.share(after).await.map(Reply::Markers),
         Message::Measure => return larger_node::measure(registry),
         Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,
+        Message::PassOn(name, position) => {
+            return follower_rpc::pass_on(registry, &name, position).await;
+        }
         Message::Describe { name, may_claim, asker } => {
             return Ok(Box::pin(copy::describe(registry, &name, may_claim, asker)).await);
         }

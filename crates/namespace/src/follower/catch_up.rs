@@ -25,7 +25,7 @@ use crate::warming::prefetch;
 
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
 /// An answer to a question can overtake the feed. This is how long the feed gets before the bucket
-/// is read instead.
+/// is read as well.
 const MAX_FEED_LAG: Duration = Duration::from_millis(20);
 /// A follower that is further behind than this waits for a head to cover the entries.
 const MAX_ENTRIES_AT_ONCE: usize = 1 << 16;
@@ -124,7 +124,7 @@ async fn fetch_entries(
     end: Position,
     schema: Option<Arc<Schema>>,
 ) -> Result<Vec<Committed>, Error> {
-    let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
+    let context = knowledge.replica.context();
     let first = from.end.max(end.epoch.start());
     // After a handover the new owner says where the old log ended, all of which was applied.
     let handed_over_at = knowledge.handover_between(from.end, end);
@@ -145,22 +145,44 @@ async fn fetch_entries(
     let is_fed =
         |slot: &Position| entries.binary_search_by_key(slot, |it| it.entry.position).is_ok();
     let lacking = slots.filter(|slot| !is_fed(slot)).collect();
-    let head = knowledge.heard.borrow().head.clone();
-    let lineage = head.as_ref().map(|head| (&head.claims, &head.old_entries));
-    let (mut read, current) = futures::try_join!(
+    let (mut read, (current, fed_late)) = futures::try_join!(
         read_sealed_epochs(knowledge, from, unvouched_end),
-        read_entries(&context.host, &context.bucket, name, lacking, lineage),
+        read_unless_fed(knowledge, lacking),
     )?;
     read.extend(current);
+    entries.extend(fed_late);
     for entry in &read {
         knowledge.check_claim(entry).await?;
     }
     if !read.is_empty() {
         metrics::counter!("freshet_follower_entries_read_total").increment(read.len() as u64);
         entries.extend(prepare(knowledge, read, &entries, schema).await?);
-        entries.sort_by_key(|committed| committed.entry.position);
     }
+    entries.sort_by_key(|committed| committed.entry.position);
     Ok(entries)
+}
+
+/// The entries in `slots`, either from the bucket or from the feed. One that is late is still likely to be first.
+async fn read_unless_fed(
+    knowledge: &Knowledge,
+    slots: Vec<Position>,
+) -> Result<(Vec<Entry>, Vec<Committed>), Error> {
+    let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
+    let head = knowledge.heard.borrow().head.clone();
+    let lineage = head.as_ref().map(|head| (&head.claims, &head.old_entries));
+    let fed = async {
+        let mut waiting = knowledge.waiting.subscribe();
+        let waiting = waiting.wait_for(|it| slots.iter().all(|slot| it.contains_key(slot))).await;
+        let waiting = waiting.expect("the sender is ours");
+        Vec::from_iter(slots.iter().map(|slot| waiting[slot].clone()))
+    };
+    tokio::select! {
+        biased;
+        fed = fed => Ok((Vec::new(), fed)),
+        read = read_entries(&context.host, &context.bucket, name, slots.clone(), lineage) => {
+            Ok((read?, Vec::new()))
+        }
+    }
 }
 
 /// The positions from `from` up to `end`, which is in the same epoch.

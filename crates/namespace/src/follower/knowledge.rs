@@ -22,6 +22,7 @@ use freshet_storage::position::{Epoch, Position};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
+use super::relay::Relay;
 use crate::feed::{Applied, Confirmation};
 use crate::replica::{Committed, Replica};
 use crate::settings::audit_interval;
@@ -54,6 +55,7 @@ pub(super) struct Knowledge {
     /// Entries that may or may not count. A slot only ever holds one entry, so once an owner has
     /// applied that slot, this is the entry that it applied.
     pub waiting: watch::Sender<BTreeMap<Position, Committed>>,
+    pub relay: Relay,
     announced: Mutex<VecDeque<Announced>>,
     is_ready: AtomicBool,
     pub last_missed_owner: Mutex<Instant>,
@@ -77,6 +79,7 @@ impl Knowledge {
             owner: watch::Sender::new((Epoch(0), Some(owner))),
             head_is_suspect: Notify::new(),
             waiting: watch::Sender::default(),
+            relay: Relay::default(),
             announced: Mutex::default(),
             is_ready: AtomicBool::new(false),
         }

@@ -23,6 +23,7 @@ mod listen;
 mod lookahead;
 mod probe;
 mod questions;
+mod relay;
 mod rounds;
 
 use std::future::ready;
@@ -30,6 +31,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_cluster::Incarnation;
 use freshet_governor::Stage;
 use freshet_host::{Account, Instant, Task, apart};
@@ -186,6 +188,15 @@ impl Follower {
         self.is_ready()
             && !self.replica().context().cluster.awaits_sponsors()
             && lacking.map(|info| info.bytes).sum::<u64>() <= MAX_LACKING_BYTES
+    }
+
+    /// The stored form of a large entry, for a follower that the owner has sent here for it. Waiting
+    /// for that does not keep this follower alive.
+    pub fn pass_on(
+        &self,
+        position: Position,
+    ) -> impl Future<Output = Result<Bytes, Error>> + use<> {
+        self.knowledge.relay.give(self.replica().context().host.clone(), position)
     }
 
     /// The state in which to become the owner under `head`. The present owner has paused its writes,

@@ -62,6 +62,7 @@ pub struct World {
     fates: Arc<evidence::Fates>,
     hazards: steps::Hazards,
     links: bandwidth::Links,
+    peer_links: bandwidth::PeerLinks,
     began: tokio::time::Instant,
     digest: Mutex<DefaultHasher>,
 }
@@ -113,6 +114,7 @@ pub fn run<T>(seed: u64, story: impl AsyncFnOnce(Arc<World>) -> T) -> Result<T, 
             fates: Default::default(),
             hazards: Default::default(),
             links: Default::default(),
+            peer_links: bandwidth::PeerLinks::default(),
             began: tokio::time::Instant::now(),
             digest: Mutex::default(),
         });

@@ -372,6 +372,7 @@ impl Transport for Dialer {
         network.fit_through(ends, &sent).await;
         let reply = self.world.exchange(from, to, accept).await?;
         network.fit_through(ends, reply.as_deref().unwrap_or_default()).await;
+        self.world.send_reply(address, reply.as_ref().map_or(0, Bytes::len)).await;
         if service == Service::Job {
             sleep(self.extra_job_time(&sent)).await;
         }

@@ -60,6 +60,7 @@ mod put_budget;
 mod read_only;
 mod receipts;
 mod regressions;
+mod relays;
 mod repeats;
 mod resends;
 mod revoked_twins;
