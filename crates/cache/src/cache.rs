@@ -186,6 +186,11 @@ impl Cache {
         self.0.load.lock().1
     }
 
+    /// How long reads wait for the disk if it has a queue, and otherwise zero.
+    pub fn disk_delay(&self) -> Duration {
+        self.0.tiers.disk.delay()
+    }
+
     /// What the disk has done since this was last called.
     pub fn take_disk_activity(&self) -> DiskActivity {
         self.0.tiers.disk.take_activity()

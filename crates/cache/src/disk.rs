@@ -24,6 +24,8 @@ const MAX_WRITE_TIME: Duration = Duration::from_secs(20);
 /// A drive is prompt while reads in place take less than this, on average over about so many batches.
 const PROMPT_WAIT: Duration = Duration::from_millis(1);
 const AVERAGED_WAITS: u64 = 8;
+/// With fewer batches in flight than this, a read waits for the drive itself and not for other reads.
+const MIN_QUEUED_BATCHES: usize = 4;
 /// How long a disk that failed a read is not read. Each new try holds up a second's queries.
 const READ_BACK_OFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 /// After a failed write the back-off doubles, since each attempt costs a download.
@@ -76,7 +78,32 @@ pub(crate) struct DiskTier {
     waiting: AtomicUsize,
     /// How long they have lately taken. Concurrent threads may lose a sample.
     wait_micros: AtomicU64,
+    /// The other batches that are in flight.
+    reading: AtomicUsize,
+    /// How long batches of either kind have lately taken.
+    batch_micros: AtomicU64,
     activity: Mutex<DiskActivity>,
+}
+
+/// Counts a batch as in flight until it ends or is given up.
+struct Reading<'a>(&'a AtomicUsize);
+
+impl<'a> Reading<'a> {
+    fn begin(batches: &'a AtomicUsize) -> Self {
+        batches.fetch_add(1, Ordering::Relaxed);
+        Self(batches)
+    }
+}
+
+impl Drop for Reading<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+fn average_in(micros: &AtomicU64, wait: Duration) {
+    let earlier = micros.load(Ordering::Relaxed) * (AVERAGED_WAITS - 1);
+    micros.store((earlier + wait.as_micros() as u64) / AVERAGED_WAITS, Ordering::Relaxed);
 }
 
 /// What a disk has done since it was last asked.
@@ -132,6 +159,8 @@ impl DiskTier {
             health: Mutex::new(health),
             waiting: AtomicUsize::new(0),
             wait_micros: AtomicU64::new(0),
+            reading: AtomicUsize::new(0),
+            batch_micros: AtomicU64::new(0),
             activity: Mutex::default(),
         }
     }
@@ -173,6 +202,7 @@ impl DiskTier {
     pub(crate) async fn read(&self, reads: Vec<Read>) -> Option<Vec<Option<Accepted>>> {
         let disk = self.disk.as_ref().filter(|_| self.is_readable())?;
         let (count, work, began) = (reads.len(), work_of(&reads), self.host.now());
+        let _reading = Reading::begin(&self.reading);
         match self.host.timeout(MAX_READ_TIME, disk.read(reads)).await {
             Ok(Ok(found)) if found.len() == count => {
                 self.note_batch(work, self.host.now() - began);
@@ -194,6 +224,13 @@ impl DiskTier {
         Duration::from_micros(self.wait_micros.load(Ordering::Relaxed)) < PROMPT_WAIT
     }
 
+    /// What a batch would wait for the others that are in flight.
+    pub(crate) fn delay(&self) -> Duration {
+        let batches = self.reading.load(Ordering::Relaxed) + self.waiting.load(Ordering::Relaxed);
+        let wait = Duration::from_micros(self.batch_micros.load(Ordering::Relaxed));
+        if batches < MIN_QUEUED_BATCHES { Duration::ZERO } else { wait }
+    }
+
     pub(crate) fn take_activity(&self) -> DiskActivity {
         let has_failed = !self.is_readable();
         DiskActivity { has_failed, ..std::mem::take(&mut *self.activity.lock()) }
@@ -204,12 +241,7 @@ impl DiskTier {
         activity.batches += 1;
         activity.waited += wait;
         activity.work += work;
-    }
-
-    fn note_wait(&self, wait: Duration) {
-        let earlier = self.wait_micros.load(Ordering::Relaxed) * (AVERAGED_WAITS - 1);
-        let average = (earlier + wait.as_micros() as u64) / AVERAGED_WAITS;
-        self.wait_micros.store(average, Ordering::Relaxed);
+        average_in(&self.batch_micros, wait);
     }
 
     /// As [`Disk::read_in_place`], unless `max_waiting` threads are in there already.
@@ -226,7 +258,7 @@ impl DiskTier {
         // That it declined at once says nothing of the drive.
         let wait = self.host.now() - began;
         if found.is_some() || wait > PROMPT_WAIT {
-            self.note_wait(wait);
+            average_in(&self.wait_micros, wait);
         }
         let found = found.filter(|found| found.len() == reads.len());
         found.inspect(|_| self.note_batch(work_of(reads), wait))

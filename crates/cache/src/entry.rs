@@ -37,6 +37,8 @@ pub(crate) struct Entry {
     pub tenant: AtomicU64,
     /// Likewise their requests to the bucket for records.
     pub new_requests: AtomicU64,
+    /// Its reads of blocks and records from the disk, since they were last taken.
+    pub disk_reads: AtomicU64,
 }
 
 /// The holdings, locked for a change. Queries see the change once this is dropped.
@@ -58,6 +60,7 @@ impl Entry {
             new_queries: AtomicU64::new(0),
             tenant: AtomicU64::new(Tenant::NOBODY.0),
             new_requests: AtomicU64::new(0),
+            disk_reads: AtomicU64::new(0),
         }
     }
 

@@ -137,6 +137,7 @@ pub(crate) fn fetch_in_place(
     let _permit = entry.tiers.disk_queue.try_enter(priority(groups.iter()), cost)?;
     let found = entry.tiers.disk.read_in_place(&disk_reads(&groups), max_waiting)?;
     count_loaded("disk", cost.bytes);
+    entry.disk_reads.fetch_add(found.len() as u64, Ordering::Relaxed);
     let (found, lost) = sort_out(entry, groups, found);
     fetched.blocks.extend(found);
     lost.is_empty().then_some(fetched)
@@ -385,6 +386,7 @@ async fn read_disk(entry: &Entry, groups: Vec<Group>) -> (Blocks, Vec<Group>) {
     let (tiers, bytes) = (&entry.tiers, reads.iter().map(|read| length(&read.range)).sum());
     let Some(found) = tiers.disk.read(reads).await else { return (Vec::new(), groups) };
     count_loaded("disk", bytes);
+    entry.disk_reads.fetch_add(found.len() as u64, Ordering::Relaxed);
     sort_out(entry, groups, found)
 }
 

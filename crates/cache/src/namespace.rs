@@ -54,6 +54,11 @@ impl NamespaceCache {
         }
     }
 
+    /// How many reads its fetches have made of the disk since this was last asked.
+    pub fn take_disk_reads(&self) -> u64 {
+        self.0.disk_reads.swap(0, Ordering::Relaxed)
+    }
+
     /// Leaves the namespace out of the node's [own load](crate::Cache::own_load) while `follower` lives.
     pub fn count_as_followed(&self, follower: Holder) {
         self.0.holdings_mut().follower = Some(follower);

@@ -1,6 +1,7 @@
 //! The crate's front door: what a router can ask of this node's namespaces.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
@@ -107,6 +108,12 @@ impl Namespaces {
     /// How much is asked of this node's caches.
     pub fn cache_load(&self) -> Load {
         self.registry.context.cache.load()
+    }
+
+    /// How long a query would wait here for a thread and for the disk. Routers choose replicas by it.
+    pub fn query_delay(&self) -> Duration {
+        let context = &self.registry.context;
+        context.host.search_delay() + context.cache.disk_delay()
     }
 
     /// What they share.

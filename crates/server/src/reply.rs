@@ -74,7 +74,7 @@ impl Resend {
 /// What a replica tells a router.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct News {
-    /// How long the node's searches have lately waited for a thread.
+    /// How long the node's searches have lately waited for a thread, and for the disk.
     pub(crate) search_delay: Duration,
     /// The namespace's replicas, unless the router knows them already.
     pub(crate) replicas: Option<Arc<ReplicaSet>>,

@@ -62,3 +62,30 @@ async fn a_large_query_is_not_refused_for_waiting_behind_its_own_reads() {
     let (fetched, took) = store.timed(namespace.fetch_within(&blocks, &[], PATIENCE)).await;
     assert!(fetched.is_ok() && took > 2 * PATIENCE, "{:?} after {took:?}", fetched.err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drive_has_a_delay_while_reads_queue_for_it_and_each_read_counts_for_its_namespace() {
+    let machine = Machine::new(256 * MIB);
+    let (store, cache) = (&machine.store, machine.start(MIB).await);
+    let segment = Segment::plant(store, "a", 1, 40 * MIB, [1000]).await;
+    segment.warm(&cache).await;
+    machine.wait(60_000).await;
+    let namespace = cache.namespace(&segment.namespace);
+    namespace.take_disk_reads();
+    machine.disk.0.lock().delay = ms(9);
+    let mut records = segment.records.iter().step_by(100);
+    let mut delay_beside = async |queries: usize| {
+        let read = async |record| segment.fetch(&cache, &[], std::slice::from_ref(record)).await;
+        let reads = join_all(records.by_ref().take(queries).map(read));
+        let delay = async {
+            machine.wait(5).await;
+            cache.disk_delay()
+        };
+        tokio::join!(biased; reads, delay).1
+    };
+    for _ in 0..20 {
+        assert_eq!(delay_beside(1).await, Duration::ZERO, "it is only slow");
+    }
+    assert!((ms(8)..ms(12)).contains(&delay_beside(8).await));
+    assert_eq!((cache.disk_delay(), namespace.take_disk_reads()), (Duration::ZERO, 28));
+}

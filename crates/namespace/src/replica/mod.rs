@@ -148,7 +148,7 @@ impl Replica {
     /// What it has done since it was last asked. Its searching earns the node time for audits, and
     /// its refusals count in the caches, or a namespace that is slow for lack of room would stay so.
     pub fn take_activity(&self) -> Activity {
-        let activity = self.usage.take_activity();
+        let activity = self.usage.take_activity(self.cache.take_disk_reads());
         self.context.audit_budget.earn(activity.searching);
         self.cache.note_refusals(activity.refusals);
         activity

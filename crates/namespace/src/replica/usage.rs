@@ -39,6 +39,8 @@ pub struct Activity {
     pub refusals: u64,
     /// The processor time of the searches.
     pub searching: Duration,
+    /// The reads of the cache disk.
+    pub disk_reads: u64,
     /// Whether a search is still running. A cold one can outlast the time after which a namespace
     /// counts as idle.
     pub is_searching: bool,
@@ -85,7 +87,7 @@ impl Usage {
     }
 
     /// Reads the counters and sets them back to zero.
-    pub(super) fn take_activity(&self) -> Activity {
+    pub(super) fn take_activity(&self, disk_reads: u64) -> Activity {
         let search_nanos = self.search_nanos.swap(0, Ordering::Relaxed);
         self.earlier_search_nanos.fetch_add(search_nanos, Ordering::Relaxed);
         Activity {
@@ -93,6 +95,7 @@ impl Usage {
             queries: self.queries.swap(0, Ordering::Relaxed),
             refusals: self.refusals.swap(0, Ordering::Relaxed),
             searching: Duration::from_nanos(search_nanos),
+            disk_reads,
             is_searching: self.running.load(Ordering::Relaxed) > 0,
         }
     }

@@ -18,6 +18,9 @@ const SWAMPED_SEARCH_DELAY: Duration = Duration::from_millis(10);
 
 /// About what parsing a request and rendering its reply cost a replica.
 const REQUEST_WORK: Duration = Duration::from_micros(20);
+/// About what a read of the disk costs in the kernel. Without it, a namespace that reads much would fill
+/// its replicas' drives while their cores looked idle.
+const DISK_READ_WORK: Duration = Duration::from_micros(10);
 /// Rates are averaged over about this long, so that a burst changes nothing.
 const SMOOTHING: Duration = Duration::from_secs(3);
 /// Offered work is averaged over less, since queries may be refused until it shows.
@@ -195,8 +198,10 @@ impl Usage {
         let smooth = |rate: &mut f64, amount: f64, over: Duration| {
             *rate = (*rate * over.as_secs_f64() + amount) / (over + elapsed).as_secs_f64();
         };
-        let work =
-            |requests| activity.searching.as_secs_f64() + REQUEST_WORK.as_secs_f64() * requests;
+        let reading = DISK_READ_WORK.as_secs_f64() * activity.disk_reads as f64;
+        let work = |requests| {
+            activity.searching.as_secs_f64() + reading + REQUEST_WORK.as_secs_f64() * requests
+        };
         let (requests, begun) = (activity.requests as f64, activity.queries as f64);
         smooth(&mut self.requests_per_second, requests, SMOOTHING);
         smooth(&mut self.cores, work(requests), SMOOTHING);
@@ -238,9 +243,15 @@ mod tests {
     #[test]
     fn refused_queries_are_offered_work_and_writes_are_not() {
         let offered_cores = |requests, refusals| {
-            let (mut usage, searching) = (Usage::default(), Duration::from_millis(98));
-            let activity =
-                Activity { requests, queries: 100, refusals, searching, is_searching: false };
+            let (mut usage, searching) = (Usage::default(), Duration::from_millis(48));
+            let activity = Activity {
+                requests,
+                queries: 100,
+                refusals,
+                searching,
+                disk_reads: 5_000,
+                is_searching: false,
+            };
             (0..20).for_each(|_| usage.add(activity, Duration::from_secs(1)));
             (usage.offered.cores * 100.0).round() / 100.0
         };

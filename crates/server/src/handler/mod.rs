@@ -16,7 +16,7 @@ use std::time::Duration;
 use freshet_api as api;
 use freshet_cluster::{Cluster, Incarnation, Standing};
 use freshet_governor::{Pool, Reservation, Stages, Tenant, hold};
-use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, apart};
+use freshet_host::{Account, Host, Instant, Lane, Share, Stop, apart};
 use freshet_model::request::limits::RESIDENT_PER_QUERY_BYTE;
 use freshet_model::request::{Collapsing, QueryRequest};
 use freshet_model::{Error, PurgeChange};
@@ -183,7 +183,7 @@ impl Owner {
             None if work.as_follower => None,
             None => Some(Arc::new(ReplicaSet::alone(self.cluster.view().me?))),
         };
-        Some(News { search_delay: self.admission.search_delay(), replicas })
+        Some(News { search_delay: self.namespaces.query_delay(), replicas })
     }
 
     async fn identity(&self, work: &Work<'_>) -> Identity {

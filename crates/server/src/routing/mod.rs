@@ -229,7 +229,7 @@ impl Router {
             node: view.me,
             bad_links,
             preferred,
-            search_delay: host.search_delay(),
+            search_delay: self.owner.namespaces.query_delay(),
             now: host.now(),
         };
         let ask = |node| self.ask_replica(request, progress, route, node, view);

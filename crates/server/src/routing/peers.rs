@@ -1,7 +1,7 @@
 //! How each node has lately served this router's queries, and the choice of a replica by that. It is told the time.
 //!
-//! A node is judged by how long its searches wait for a thread, which comes with each reply, by its
-//! refusals, by the link to it, and by how long it has been silent. Silence is what keeps queries away
+//! A node is judged by how long its searches wait for a thread and for the disk, which comes with each reply,
+//! by its refusals, by the link to it, and by how long it has been silent. Silence is what keeps queries away
 //! from a dead or paused node in the seconds before it is evicted.
 
 use std::collections::BTreeMap;
