@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `the_loss_of_a_node_that_reaches_no_peer_fails_no_call`, `a_node_whose_only_peer_has_just_died_refuses_no_call` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Test:** `the_loss_of_a_node_that_reaches_no_peer_fails_no_call`, `a_node_whose_only_peer_has_just_died_refuses_no_call` in `testing/simulation/tests/scenarios/held_bodies.rs`
 
 ## How it showed
 

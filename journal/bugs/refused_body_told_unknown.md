@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `every_fetch_of_a_held_body_that_cannot_be_parsed_gets_its_refusal` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Test:** `every_fetch_of_a_held_body_that_cannot_be_parsed_gets_its_refusal` in `testing/simulation/tests/scenarios/held_bodies.rs`
 
 ## How it showed
 

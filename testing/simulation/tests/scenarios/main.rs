@@ -30,6 +30,7 @@ mod fencing;
 mod first_requests;
 mod followers;
 mod health;
+mod held_bodies;
 mod hot_sets;
 mod ingestion;
 mod keys;
