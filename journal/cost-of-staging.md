@@ -40,8 +40,8 @@ Holding a forwarded write or an offer back for a few milliseconds, so that sever
 [A check](promises-with-marks.md) lost 8 bodies of 1,905 when several nodes failed. Some holders had only been evicted, in a pause or a partition, and still had them. Nobody asked.
 A fetch now calls an evicted holder at its last address, for a minute, and the process answers for its earlier incarnations. While that address is silent the fetch is tried again.
 On real processes, two nodes of six were paused for 13 s between 30 calls' 202s and their fetches. Seven calls failed before, and **two still did.**
-The likely cause is a link that is given up for its silence just then, which reads as a refusal. [A second call](prototypes/ask-evicted-holders-twice.patch) should mend that.
-If both holders lose power, the call fails after its retries, and no longer at once. **A call still fails if both processes end,** so that checker still fails in runs that kill or stop them all. It was not run again.
+The fetch took a call that was not delivered for proof that the process had ended. [It is none](bugs/failed_call_loses_body.md), and now counts as silence.
+**A call still fails if both processes end,** so that checker still fails in runs that kill or stop them all. It was not run again.
 
 ## Two changes to a batch's path
 

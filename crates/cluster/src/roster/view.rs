@@ -88,6 +88,13 @@ impl View {
         }
     }
 
+    /// Whether another process has joined at the address of the `former` member.
+    pub fn is_replaced(&self, former: &Member) -> bool {
+        let process = |member: &Member| member.first_token.unwrap_or(member.incarnation.token);
+        let mut members = self.roster.members.iter();
+        members.any(|it| it.address == former.address && process(it) != process(former))
+    }
+
     /// The member, if it is one.
     pub fn member(&self, incarnation: Incarnation) -> Option<&Member> {
         self.roster.member(incarnation)

@@ -4,7 +4,8 @@
 //! body. The fetch then travels without the body, so that crosses the network no more often than if it had not been
 //! deferred. If the owner received it, the other is the node that placement would choose next.
 //!
-//! A body is lost only if both processes end. One that is evicted, in a pause or a partition, is still asked for it.
+//! A body is lost only if both processes end. One that is evicted, in a pause or a partition, is still asked for it,
+//! until the body would have expired or another process has its address.
 
 mod held;
 
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::{CallError, Cluster, Incarnation, Role, Service, Standing, Wire};
+use freshet_cluster::{Cluster, Incarnation, Member, Role, Service, Standing, Wire};
 use freshet_governor::Tenant;
 use freshet_host::{Host, Instant};
 use freshet_model::Error;
@@ -227,14 +228,14 @@ impl Bodies {
                 .ok();
         }
         let lost = view.lost_nodes.iter().find(|(it, _)| it.incarnation == holder);
-        let Some((line, _)) = lost.filter(|(_, since)| self.host.now() < *since + HOLD_TIME) else {
-            return Some(Bytes::new());
+        let may_run = |(line, since): &&(Member, Instant)| {
+            self.host.now() < *since + HOLD_TIME && !view.is_replaced(line)
         };
+        let Some((line, _)) = lost.filter(may_run) else { return Some(Bytes::new()) };
+        // A failed call shows nothing: a process that wakes declines those that it has held, a link is given up
+        // for its silence, and a partition may refuse connections.
         let call = cluster.call_former(line, Service::Forward, message.clone());
-        match self.host.timeout(EVICTED_PATIENCE, call).await.ok()? {
-            Err(CallError::NotDelivered(_)) => Some(Bytes::new()),
-            reply => reply.ok(),
-        }
+        self.host.timeout(EVICTED_PATIENCE, call).await.ok()?.ok()
     }
 
     /// Frees both copies of a body, of so many `bytes`, whose change has been answered.

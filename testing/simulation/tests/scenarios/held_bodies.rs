@@ -276,3 +276,63 @@ fn every_fetch_of_a_held_body_that_cannot_be_parsed_gets_its_refusal() {
         },
     );
 }
+
+/// Defers a write of row 1 in a cluster of six. Gives its address, the two nodes with its body, and the others.
+async fn defer_large_write(client: &Client) -> (String, Vec<usize>, Vec<usize>) {
+    send(client, 0, Request::post(PATH), &put(2, 1)).await;
+    let mut write = put(1, 1);
+    write["upsert_rows"][0]["text"] = "a".repeat(400_000).into();
+    write["schema"] = json!({"text": {"type": "string", "filterable": false}});
+    let location = location(post(client, &write, 0).await);
+    let memory = |node| client.fleet.node(node).unwrap().namespaces().memory().clone();
+    let (holders, others): (Vec<_>, Vec<_>) =
+        (0..6).partition(|node| memory(*node).held_bytes(Pool::Requests) > 300_000);
+    assert_eq!(holders.len(), 2);
+    (location, holders, others)
+}
+
+#[test]
+fn calls_that_fail_to_reach_evicted_holders_do_not_show_that_a_body_is_lost() {
+    tell(
+        |plan| plan.nodes = 6,
+        async |client| {
+            let world = &client.fleet.world;
+            let (location, holders, others) = defer_large_write(client).await;
+            let links = others.iter().flat_map(|from| holders.iter().map(move |to| (*from, *to)));
+            let broken = Vec::from_iter(links.map(|(from, to)| world.break_link(from, to)));
+            let pause = |node: &usize| client.fleet.computer(*node).unwrap().pause();
+            let pauses = Vec::from_iter(holders.iter().map(pause));
+            holders.iter().for_each(|node| world.evict(*node));
+            let mend = async {
+                sleep(ms(8_000)).await;
+                drop((broken, pauses));
+            };
+            let fetch = async {
+                sleep(ms(1_000)).await;
+                fetch(client, others[0], &location).await
+            };
+            assert_eq!(tokio::join!(mend, fetch).1, 200);
+            client.fleet.settle().await;
+            assert_eq!(ids(client).await, Some(vec![1, 2]));
+        },
+    );
+}
+
+#[test]
+fn a_body_is_known_to_be_lost_once_its_holders_have_restarted_or_it_would_have_expired() {
+    for is_restarted in [true, false] {
+        tell(
+            |plan| plan.nodes = 6,
+            async |client| {
+                let (location, holders, others) = defer_large_write(client).await;
+                holders.iter().for_each(|node| client.fleet.kill(*node));
+                if is_restarted {
+                    holders.iter().for_each(|node| client.fleet.start(*node));
+                }
+                sleep(ms(if is_restarted { 10_000 } else { 70_000 })).await;
+                let reply = send(client, others[0], Request::get(location), &Value::Null).await;
+                assert!(reply.status() == 503 && reply.headers()["x-should-retry"] == "false");
+            },
+        );
+    }
+}
