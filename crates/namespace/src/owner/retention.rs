@@ -125,7 +125,10 @@ pub(crate) fn keep_what_is_wanted(
     };
     let is_reading = |copy: &CopyId| tenure.renewals.is_reading(copy, tenure.age());
     let readers = copies_that(&|copy| points.read_by(copy).is_none() && is_reading(copy));
-    let fallback_for = copies_that(&|copy| is_deletion && points.fallback_for(copy).is_none());
+    // A copy keeps to the life that it began in. If a deletion of that was undone, this one leaves a later state.
+    let is_of_this_life = |point: &RestorePoint| Some(point.past.contents.life()) == life(old);
+    let fallback_for =
+        copies_that(&|copy| is_deletion && points.fallback_for(copy).is_none_or(is_of_this_life));
     let period = period(context, old, is_deletion).filter(|_| new.stamp() > old.stamp());
     if readers.is_empty() && fallback_for.is_empty() && period.is_none() {
         return Ok(());

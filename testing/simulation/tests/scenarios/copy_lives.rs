@@ -105,6 +105,21 @@ fn no_later_call_gets_the_snapshot_of_a_copy_that_was_abandoned() {
 }
 
 #[test]
+fn a_resend_has_what_was_written_between_an_undeletion_and_the_next_deletion() {
+    tell(adjust, async |client| {
+        let (stalled, stall) = Stalled::begin(client, None).await;
+        drop(stall);
+        for change in [Operation::Delete, Operation::Undelete, remove(4)] {
+            client.perform(NAME, change).await;
+        }
+        let last = client.perform(NAME, READ).await;
+        client.perform(NAME, Operation::Delete).await;
+        assert_eq!(send(client, &stalled, 1, CALM_PATIENCE).await, DONE);
+        assert_eq!(stalled.read().await, last);
+    });
+}
+
+#[test]
 fn a_source_keeps_its_copy_whatever_else_becomes_of_the_empty_destination() {
     for is_deleted in [false, true] {
         tell(adjust, async |client| {
