@@ -25,6 +25,13 @@ pub async fn revoke(cluster: &Cluster, keys: &[&str]) {
     cluster.set_faults(&Faults { all, revoked_keys, ..Faults::default() }).await.unwrap();
 }
 
+/// Leaves the log of `name` as an earlier build wrote it, so that a revocation hides its receipts.
+pub async fn lose_outlines(cluster: &Cluster, name: &str) {
+    for path in cluster.objects(&format!("namespaces/{name}/outlines/")).await.unwrap().keys() {
+        cluster.control().send("DELETE", &format!("/_control/objects/{path}"), "").await.unwrap();
+    }
+}
+
 pub async fn start(nodes: usize) -> Cluster {
     let cluster = Cluster::start(nodes, &["--grace", "200ms"]).await;
     revoke(&cluster, &[]).await;
@@ -50,7 +57,8 @@ async fn assert_under(cluster: &Cluster, prefix: &str, key: &str, kinds: &[&str]
     keys.retain(|path, _| sizes.get(path) != Some(&SEAL_BYTES) && !path.contains("/image-"));
     // Receipts that list no ids are outside the key.
     keys.retain(|path, its| {
-        !(path.contains("/receipts/") && its.is_empty() && sizes[path] < OUTLINE_BYTES)
+        let has_receipts = path.contains("/receipts/") || path.contains("/outlines/");
+        !(has_receipts && its.is_empty() && sizes[path] < OUTLINE_BYTES)
     });
     assert!(keys.values().all(|its| its == key), "{keys:?}");
     assert!(kinds.iter().all(|kind| keys.keys().any(|path| path.contains(kind))), "{keys:?}");

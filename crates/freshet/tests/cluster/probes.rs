@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
-use crate::customer_keys::{create, revoke, start};
+use crate::customer_keys::{create, lose_outlines, revoke, start};
 use crate::fixture::{Folder, until_true};
 use crate::import_export::save;
 use crate::raw::head;
@@ -68,11 +68,12 @@ pub fn secure(folder: &Folder) -> ([String; 2], TlsConnector) {
 
 async fn only_a_live_clients_repeat_is_applied(has_tls: bool) {
     let (cluster, folder) = (start(1).await, Folder::new());
-    // The deletion cannot read the receipts in a log whose key is revoked.
+    // The deletion cannot read the receipts in a log whose key is revoked, and that has no outlines.
     cluster.indexer(0).terminate().await;
     let mut table = create(&cluster.client(0), "probed", "key").await;
     cluster.node(0).kill().await;
     revoke(&cluster, &["key"]).await;
+    lose_outlines(&cluster, "probed").await;
     cluster.start_all().await.unwrap();
     table.delete_namespace(&cluster.client(0)).await;
     let (flags, tls) = has_tls.then(|| secure(&folder)).unzip();

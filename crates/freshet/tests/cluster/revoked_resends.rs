@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::customer_keys::{create, revoke, start, status_of_query, under};
+use crate::customer_keys::{create, lose_outlines, revoke, start, status_of_query, under};
 use crate::fixture::{Cluster, settled, until, until_true};
 use crate::table::Table;
 
@@ -110,6 +110,7 @@ async fn no_attempt_with_a_count_brings_back_a_namespace_that_was_deleted_with_i
         assert_eq!(sender.send("POST", PATH, write.clone()).await.unwrap().status, 200);
     }
     restart_without(cluster, "key").await;
+    lose_outlines(cluster, "matter").await;
     matter.delete_namespace(&client).await;
     for sender in [counted("1"), counted("0")] {
         assert_eq!(sender.send("POST", PATH, write.clone()).await.unwrap().status, 503);

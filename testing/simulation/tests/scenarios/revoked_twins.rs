@@ -7,37 +7,47 @@ use super::*;
 
 type Header = (&'static str, &'static str);
 
-const KEY: Header = ("idempotency-key", "call");
+pub(super) const KEY: Header = ("idempotency-key", "call");
 /// Long enough for a receipt to be digested and dropped.
-const TWO_WINDOWS: Duration = ms(700_000);
+pub(super) const TWO_WINDOWS: Duration = ms(700_000);
 
-fn count(count: &'static str) -> Header {
+pub(super) fn count(count: &'static str) -> Header {
     ("x-stainless-retry-count", count)
 }
 
-async fn post(client: &Client, headers: &[Header], body: Value) -> u16 {
+pub(super) async fn post(client: &Client, headers: &[Header], body: Value) -> u16 {
     let request = http::Request::post(format!("/v2/namespaces/{OTHER}"));
     let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
     super::keys::send(client, 0, request, body).await
 }
 
-async fn put(client: &Client, headers: &[Header], id: u64) -> u16 {
+pub(super) async fn put(client: &Client, headers: &[Header], id: u64) -> u16 {
     let key = json!({"mode": "customer-managed", "key_name": "k"});
     post(client, headers, json!({"upsert_rows": [{"id": id}], "encryption": key})).await
 }
 
-async fn rows(client: &Client) -> Value {
+pub(super) async fn rows(client: &Client) -> Value {
     let query = json!({"rank_by": ["id", "asc"], "top_k": 9});
     client.manage("POST", format!("/v2/namespaces/{OTHER}/query"), query).await["rows"].take()
 }
 
-async fn set_revoked(client: &Client, is_revoked: bool) {
+pub(super) async fn set_revoked(client: &Client, is_revoked: bool) {
     client.fleet.world.storage.set_revoked("k", is_revoked);
     sleep(ms(70_000)).await;
 }
 
-async fn restart(client: &Client) {
+pub(super) async fn restart(client: &Client) {
     super::digests::shut_down_for(client, ms(0)).await;
+}
+
+pub(super) fn outlines(client: &Client) -> Vec<String> {
+    let keys = client.fleet.world.storage.objects.contents().into_keys();
+    keys.filter(|key| key.contains("/outlines/")).collect()
+}
+
+/// Leaves the log as an earlier build wrote it, so that a revocation hides its receipts.
+pub(super) fn lose_outlines(client: &Client) {
+    outlines(client).iter().for_each(|key| client.fleet.world.storage.overwrite_one(key, None));
 }
 
 #[test]
@@ -156,13 +166,14 @@ fn a_resend_is_refused_long_after_a_higher_count_has_found_nothing_to_do() {
 }
 
 #[test]
-fn after_a_deletion_under_a_revoked_key_no_clients_key_is_served_but_other_calls_are() {
+fn after_a_deletion_that_could_read_no_receipts_no_clients_key_is_served_but_other_calls_are() {
     tell(
         |plan| (plan.nodes, plan.indexers) = (1, 0),
         async |client| {
             assert_eq!(put(client, &[], 1).await, 200);
             assert_eq!(put(client, &[KEY, count("0")], 2).await, 200);
             set_revoked(client, true).await;
+            lose_outlines(client);
             apply(client, &Operation::Delete, 0).await;
             set_revoked(client, false).await;
             for _ in 0..2 {
@@ -187,6 +198,7 @@ fn a_key_whose_answer_is_hidden_by_a_revocation_gets_no_404_in_its_place() {
                 assert_eq!(put(client, &[], 1).await, 200);
                 assert_eq!(post(client, &[KEY], write.clone()).await, first);
                 set_revoked(client, true).await;
+                lose_outlines(client);
                 apply(client, &Operation::Delete, 0).await;
                 assert_eq!(post(client, &[KEY], write).await, 503);
                 set_revoked(client, false).await;
@@ -215,6 +227,7 @@ fn an_undeletion_recovers_the_receipts_that_a_revocation_hid_from_the_deletion()
                 assert_eq!(put(client, &[KEY, count("1")], 2).await, 200);
                 assert_eq!(post(client, &[], json!({"deletes": [2]})).await, 200);
                 set_revoked(client, true).await;
+                lose_outlines(client);
                 apply(client, &Operation::Delete, 0).await;
                 set_revoked(client, false).await;
                 let undelete = http::Request::post(format!("/v1/namespaces/{OTHER}/undelete"));
