@@ -76,6 +76,7 @@ The testers and reviewers that these pages mention were language models.
 - [Chinese, Japanese and Korean text](east-asian-text.md)
 - [Customer-managed keys](customer-keys.md)
 - [A lease on a customer's key](key-leases.md)
+- [Outlines: a deletion under a revoked key forgets no call](outlines.md)
 - [Ordinary metadata: JSON, and integers that widen](ordinary-metadata.md)
 - [Documents: guards and subqueries](documents.md)
 

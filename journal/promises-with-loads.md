@@ -20,7 +20,7 @@ answer, or let a key past its namespaces.** Two runs failed on a documented refu
 **1. A deletion that meets a revoked key makes its name refuse idempotency keys (L4).** In each of two runs, one name was
 deleted just as its customer's key was revoked, once for only 12 s. Keyed changes to it then got a final 503 for the rest of the run,
 436 in all. That went on after the key came back, and for a new namespace under another key. None was applied.
-[The manual](../docs/operating/encryption.md) says that this lasts for a day. The checker does not allow it, and was not changed.
+The manual said that this lasts for a day. The checker does not allow it, and was not changed. [Outlines](outlines.md) have since ended it.
 
 **2. `changed_since` is slow after the loss of a node.** With 87 namespaces at most, a poll of one page took 1.5-4 s at first. After
 the loss of every node, each page took 5-8 s, so a poll in pages of 30 took 20-50 s. By reading, each page reads the notes,

@@ -134,6 +134,11 @@ pub fn prefix(name: &Name) -> String {
     format!("{NAMESPACES}{name}/")
 }
 
+/// Holds every [`Part::Outline`] of the namespace.
+pub fn outlines_of(name: &Name) -> String {
+    format!("{NAMESPACES}{name}/outlines/")
+}
+
 /// Where one of the namespace's segments is, which may be under its lender's prefix.
 pub fn segment(name: &Name, info: &SegmentInfo) -> String {
     Part::Segment(info.object).key(info.lender.as_ref().unwrap_or(name))
@@ -188,8 +193,7 @@ impl Side {
             (_, Some(place)) => (Self::Spare, place),
             _ => (Self::Primary, place),
         };
-        let (epoch, slot) = place.split_once('/')?;
-        let slot = Position { epoch: Epoch(epoch.parse().ok()?), slot: Slot(slot.parse().ok()?) };
+        let slot = parse_place(place)?;
         (side.key(name, slot) == key).then_some((side, slot))
     }
 }
@@ -207,13 +211,15 @@ pub enum Part {
     Checkpoint(ObjectId),
     /// Rows of a bulk load that wait for an indexer.
     Staged(ObjectId),
+    /// The [receipts](crate::log::put_outline) of an unindexed entry that is under a customer's key.
+    Outline(Position),
 }
 
 impl Part {
     /// The epoch that it was made for.
     pub fn epoch(self) -> Epoch {
         match self {
-            Self::Log(position) => position.epoch,
+            Self::Log(position) | Self::Outline(position) => position.epoch,
             Self::Segment(id) | Self::Receipts(id) | Self::Checkpoint(id) | Self::Staged(id) => {
                 Epoch::of(id)
             }
@@ -229,6 +235,7 @@ impl Part {
             Self::Receipts(id) => format!("{prefix}receipts/{}", file_name(id)),
             Self::Checkpoint(id) => format!("{prefix}checkpoints/{}", file_name(id)),
             Self::Staged(id) => format!("{prefix}staged/{}", file_name(id)),
+            Self::Outline(at) => format!("{prefix}outlines/{:010}/{:012}", at.epoch.0, at.slot.0),
         }
     }
 
@@ -248,6 +255,7 @@ impl Part {
             ("receipts", file) => parse_file_name(file).map(Self::Receipts),
             ("checkpoints", file) => parse_file_name(file).map(Self::Checkpoint),
             ("staged", file) => parse_file_name(file).map(Self::Staged),
+            ("outlines", place) => parse_place(place).map(Self::Outline),
             _ => None,
         };
         part.filter(|part| part.key(name) == key)
@@ -257,6 +265,11 @@ impl Part {
     pub fn parse_with_uploads(name: &Name, key: &str) -> Option<Self> {
         Self::parse(name, parse_upload_note(key).map_or(key, |(object, _)| object))
     }
+}
+
+fn parse_place(place: &str) -> Option<Position> {
+    let (epoch, slot) = place.split_once('/')?;
+    Some(Position { epoch: Epoch(epoch.parse().ok()?), slot: Slot(slot.parse().ok()?) })
 }
 
 fn file_name(id: ObjectId) -> String {

@@ -39,7 +39,8 @@ pub struct UnloadedReceipts {
 }
 
 /// The receipts in the sealed epochs that `head` needs. An entry that is damaged, or that alone is too
-/// large for the node, is passed over, since the deletion is the way out of both.
+/// large for the node, is passed over, since the deletion is the way out of both. For one whose key is
+/// refused, its outline stands in.
 ///
 /// A far larger node may have issued them. So they lose their answers once those take much of this node's
 /// memory for receipts, and the oldest go if even that is not enough.
@@ -54,8 +55,13 @@ pub async fn read_unloaded_receipts(
     let read = async |position| {
         let room = Room::new(host, memory);
         let lineage = Some((&head.claims, &head.old_entries));
-        match (Slots { host, bucket, name, room: &room, lineage }).read_committed(position).await {
-            Ok(entry) => Ok(Some((position, entry.receipts))),
+        let slots = Slots { host, bucket, name, room: &room, lineage };
+        let receipts = match slots.read_committed(position).await {
+            Err(Error::KeyRefused(_)) => slots.read_outline(position).await,
+            entry => entry.map(|it| it.receipts),
+        };
+        match receipts {
+            Ok(receipts) => Ok(Some((position, receipts))),
             Err(Error::Damaged(_) | Error::KeyRefused(_)) => Ok(None),
             Err(_) if room.has_run_out() => {
                 has_run_out.store(true, Relaxed);

@@ -18,6 +18,7 @@ mod inherited_keys;
 pub(crate) mod leaving;
 mod live_keys;
 pub(crate) mod load;
+mod outlines;
 mod overdue;
 pub(crate) mod part;
 pub(crate) mod purge;
@@ -99,6 +100,7 @@ impl Owner {
         let (replica, head) = (Arc::new(replica), saved.head.clone());
         let tenure = Arc::new(Tenure::new(replica.clone(), &state, (saved, floor), handed_over_at));
         let collector = Collector::start(tenure.clone());
+        outlines::complete_inherited(&tenure, &collector, &state);
         let writer = Writer::start(tenure.clone(), collector.clone(), &state, &head);
         let publisher = PublisherHandle::start(tenure.clone(), collector.clone(), &head);
         let outgoing_copies = OutgoingCopies::start(tenure.clone(), collector.clone(), &head);

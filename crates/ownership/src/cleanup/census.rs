@@ -244,6 +244,7 @@ fn add(listed: &mut BTreeMap<Name, Objects>, Listed { key, bytes }: &Listed) {
 
 /// An entry of an earlier epoch may lie beyond its seal.
 fn may_be_stray(head: &Head, part: Part) -> bool {
-    let is_of_earlier_log = matches!(part, Part::Log(position) if position.epoch != head.epoch);
+    let is_of_earlier_log =
+        matches!(part, Part::Log(at) | Part::Outline(at) if at.epoch != head.epoch);
     !head.needs(part) || is_of_earlier_log && !head.restore_points.keeps(part)
 }

@@ -25,7 +25,7 @@ impl Head {
     pub fn needs(&self, part: Part) -> bool {
         match part {
             _ if self.restore_points.keeps(part) => true,
-            Part::Log(position) => position >= self.position,
+            Part::Log(position) | Part::Outline(position) => position >= self.position,
             Part::Segment(id) => self.segments().iter().any(|segment| segment.object == id),
             Part::Receipts(id) => self.names_receipts(id),
             Part::Checkpoint(id) => self.checkpoint.as_ref().is_some_and(|it| it.object == id),
@@ -37,7 +37,7 @@ impl Head {
     pub fn is_done_with(&self, part: Part) -> bool {
         match part {
             _ if self.needs(part) => false,
-            Part::Log(_) => true,
+            Part::Log(_) | Part::Outline(_) => true,
             // An owner publishes only what was made for its own epoch.
             _ if part.epoch() == self.epoch => self.owner.is_none(),
             _ => part.epoch() < self.epoch,
@@ -50,7 +50,9 @@ impl Head {
             _ if self.is_done_with(part) => true,
             _ if self.restore_points.keeps(part) => false,
             // Earlier epochs are sealed, so what the owner did not replay lies beyond a seal.
-            Part::Log(position) => position.epoch < work.epoch && !work.tail.contains(&position),
+            Part::Log(position) | Part::Outline(position) => {
+                position.epoch < work.epoch && !work.tail.contains(&position)
+            }
             Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) | Part::Staged(id) => {
                 Epoch::of(id) == work.epoch && !(work.may_publish)(id) && !self.needs(part)
             }

@@ -128,6 +128,8 @@ pub(crate) async fn find_newer(
     let mut entries = Vec::new();
     for (&part, &bytes) in parts {
         let made_after = match part {
+            // Its entry says all that it could.
+            Part::Outline(_) => continue,
             Part::Log(position) if position.epoch > head.epoch => position.epoch.start(),
             Part::Log(position) => {
                 let is_judged = head.claims.stamp_of(position.epoch).is_some()

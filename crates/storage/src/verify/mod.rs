@@ -308,6 +308,9 @@ impl Round<'_> {
                 Some(Part::Log(_)) if object.bytes == SEAL_BYTES => {}
                 Some(part) if self.sound.contains(&part) => found.bytes += object.bytes,
                 Some(part) if self.head.is_done_with(part) => found.orphans.push(object),
+                Some(Part::Outline(at)) if self.sound.contains(&Part::Log(at)) => {
+                    found.bytes += object.bytes;
+                }
                 Some(_) => found.unfinished.push(object),
             }
         }

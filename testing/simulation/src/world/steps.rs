@@ -180,6 +180,12 @@ impl World {
         self.hazards.obstructions.lock().iter().any(bars)
     }
 
+    /// Fails every PUT of a segment or receipts by the process at `sender`, until the result is dropped.
+    pub fn refuse_uploads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Upload];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
+    }
+
     /// Fails every PUT of a log entry by the process at `sender`, until the result is dropped.
     pub fn refuse_appends(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Append];

@@ -62,6 +62,7 @@ mod receipts;
 mod regressions;
 mod repeats;
 mod resends;
+mod revoked_deletions;
 mod revoked_twins;
 mod roll_calls;
 mod same_bytes;

@@ -372,6 +372,9 @@ impl Collector {
             entries.iter().all(|entry| entry.position < new.position),
             "only indexed entries are collected"
         );
+        if old.encryption().is_some() || new.encryption().is_some() {
+            parts.extend(entries.iter().map(|entry| Part::Outline(entry.position)));
+        }
         parts.extend(old.segments().iter().map(|info| Part::Segment(info.object)));
         parts.extend(old.receipts.iter().map(|info| Part::Receipts(info.object)));
         parts.extend(old.checkpoint.as_ref().map(|info| Part::Checkpoint(info.object)));

@@ -32,6 +32,7 @@ use crate::failure::no_longer_owner;
 use crate::owner::collect::Collector;
 use crate::owner::fence::{PROOF_LIMIT, Saved};
 use crate::owner::head_change::{HeadChange, change_head, record_creation};
+use crate::owner::outlines;
 use crate::owner::tenure::Tenure;
 use crate::replica::{Committed, Update};
 use crate::state::{Documents, TailEntry};
@@ -174,7 +175,8 @@ async fn append(
         chunk.map_err(|error| damaged(&key, error))
     };
     let stored = Box::pin(store(&tenure, &collector, position, (body, &schema.encryption)));
-    let ((), chunk) = futures::try_join!(stored, chunk)?;
+    let outline = outlines::send(&tenure, &collector, &entry, &schema.encryption);
+    let ((), (), chunk) = futures::try_join!(stored, outline, chunk)?;
     Ok(Committed { entry, schema, chunk, written_at })
 }
 
