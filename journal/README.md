@@ -19,6 +19,7 @@ The testers and reviewers that these pages mention were language models.
 - [Tests that were changed](changed-tests.md), [those that went with the lease and the inquiry](retired-tests/proof.md), and [with the refusals in an outage](retired-tests/outage.md)
 - [A second reading of every test that changed since `78f40ed8`](retired-tests/README.md)
 - [Tests without their fixes](tests-without-their-fixes.md)
+- [Plain use, checked from outside](plain-use.md)
 - [Where the documents contradicted each other](contradictions.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
 - [What changed after it](later-changes.md)
