@@ -58,7 +58,8 @@ The judge can fail. It caught all 300 doctored answers: a stale row, a dropped o
 | Charging at the commit | `usage_counts_the_bytes_of_a_write_whose_resend_alone_is_answered` | Fails |
 | Each row's size | `a_large_row_that_is_deleted_is_not_billed` | Fails |
 | The end of a lease | `rows_are_not_served_after_a_minute_if_their_reads_hang` | Fails |
-| Telling a lease's failed read from a refusal | `a_namespace_whose_key_the_store_refuses_with_a_503_gets_a_503_and_can_be_deleted`, and two in `failing_versions.rs` | They fail, but at the deletion. No test saw a 424, and `heavy_throttling_of_its_segments_gets_no_request_a_424` **passes** |
+| Telling a failed read from a refusal | `rows_are_not_served_after_a_minute_if_their_reads_fail` | Fails, with a 424. With the switch in a lease's reads alone it passes, and three tests of deletion fail |
+| | `heavy_throttling_of_its_segments_gets_no_request_a_424` | **Passes** with either switch |
 | Taking a time in microseconds | `a_time_in_a_write_is_cut_as_it_is_in_a_row` | Fails |
 | Refusing an offset of a day | `a_value_that_does_not_fit_its_type_is_refused` | Fails |
 | Naming what could not be ranked | `the_namespaces_that_could_not_be_ranked_are_named` | Fails |
