@@ -64,6 +64,7 @@ mod regressions;
 mod relays;
 mod repeats;
 mod resends;
+mod revoked_deletions;
 mod revoked_twins;
 mod roll_calls;
 mod same_bytes;
