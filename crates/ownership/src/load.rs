@@ -38,15 +38,15 @@ impl Namespaces {
         Ok(self.open_load(call).await?.for_request().loads().finish(id, end).await?)
     }
 
-    /// Swaps a finished load in.
+    /// Swaps a finished load in. If it is a replacement, that needs `may_replace`.
     pub async fn commit_load(
         &self,
         call: &Call,
-        id: LoadId,
-        identity: Identity,
+        (id, identity): (LoadId, Identity),
+        may_replace: Result<(), Error>,
     ) -> Result<WriteOutcome, Failure> {
         let owned = self.open_to_change(call, identity).await.map_err(unknown_if_absent)?;
-        Box::pin(owned.for_request().commit_load(call, id, identity)).await
+        Box::pin(owned.for_request().commit_load(call, (id, identity), may_replace)).await
     }
 
     /// Gives a load up. It is no error if that has ended already.

@@ -271,3 +271,34 @@ async fn embedding_fails_if_its_namespace_is_replaced_meanwhile() {
     let embed = "embed m --text text --model small --into new --batch-rows 1 --concurrency 1";
     tokio::join!(tool(&cluster, embed), replace).0.failed("stopped after");
 }
+
+#[tokio::test]
+async fn a_key_that_may_not_delete_cannot_commit_another_keys_replacement() {
+    let tenants = Tenants::start().await;
+    let full = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    let adding = tenants
+        .client(1, &tenants.mint_as_given("adding --tenant acme --access write --no-delete").await);
+    let post = async |client, path: &str, body: Value| {
+        let reply =
+            send(client, "POST", &format!("/v2/namespaces/m{path}"), &body.to_string()).await;
+        (reply.status, serde_json::from_slice::<Value>(&reply.body).unwrap())
+    };
+    post(&full, "", json!({"upsert_rows": [{"id": 1}]})).await;
+    let id =
+        post(&full, "", json!({"load": {"step": "begin", "replace": true}})).await.1["load"]["id"]
+            .take();
+    let part = json!({"step": "stage", "id": id, "start": 0, "end": 1});
+    post(&full, "", json!({"load": part, "upsert_rows": [{"id": 2}]})).await;
+    let finish = json!({"load": {"step": "finish", "id": id, "end": 1}});
+    until_true("it is indexed", async || {
+        post(&full, "", finish.clone()).await.1["load"]["ready"] == true
+    })
+    .await;
+    for (client, status, left) in [(&adding, 403, 1), (&full, 200, 2)] {
+        assert_eq!(post(client, "", json!({"load": {"step": "commit", "id": id}})).await.0, status);
+        assert_eq!(
+            post(client, "/query", json!({"limit": 9})).await.1["rows"],
+            json!([{"id": left}])
+        );
+    }
+}

@@ -360,14 +360,14 @@ impl Owner {
         &self.loads
     }
 
-    /// Swaps in a load that is ready, unless the namespace has changed since that began.
+    /// Swaps in a load that is ready, unless the namespace has changed since that began. A replacement needs `may_replace`.
     pub async fn commit_load(
         &self,
         call: &Call,
-        id: LoadId,
-        identity: Identity,
+        (id, identity): (LoadId, Identity),
+        may_replace: Result<(), Error>,
     ) -> Result<WriteOutcome, Failure> {
-        self.loads.commit(&self.writer, call, (id, identity)).await
+        self.loads.commit(&self.writer, call, (id, identity), may_replace).await
     }
 
     /// Records a copy, and describes a snapshot for it.

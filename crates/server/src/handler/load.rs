@@ -28,8 +28,8 @@ impl Loading<'_> {
         let total = || work.attempt.waited + (owner.host.now() - work.began);
         let status = match step {
             LoadStep::Begin(terms) => {
-                if terms.replaces && !work.request.may_delete() {
-                    return Err(may_not_delete().into());
+                if terms.replaces {
+                    self.check_may_replace()?;
                 }
                 self.check_may_create().await?.map_or(Ok(()), Err)?;
                 Some(namespaces.begin_load(call, terms).await?)
@@ -44,6 +44,11 @@ impl Loading<'_> {
             }
         };
         Ok(Reply::ok(api::render_load(status.as_ref(), total())))
+    }
+
+    /// A commit needs this as well as a beginning, since another key may have begun its load.
+    fn check_may_replace(&self) -> Result<(), Error> {
+        self.work.request.may_delete().then_some(()).ok_or_else(may_not_delete)
     }
 
     /// The namespace's present size does not count, since a load takes the place of all that it has.
@@ -83,7 +88,9 @@ impl Loading<'_> {
         match self.check_may_create().await? {
             // It may be an earlier attempt at this very commit that reached the limit.
             Some(refusal) => owner.namespaces.refuse(call, identity, refusal).await,
-            None => owner.namespaces.commit_load(call, id, identity).await,
+            None => {
+                owner.namespaces.commit_load(call, (id, identity), self.check_may_replace()).await
+            }
         }
     }
 }

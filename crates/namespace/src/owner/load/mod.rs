@@ -230,8 +230,9 @@ impl Loads {
         writer: &Writer,
         call: &Call,
         (id, identity): (LoadId, Identity),
+        may_replace: Result<(), Error>,
     ) -> Result<WriteOutcome, Failure> {
-        let room = self.make_room(id, call.deadline).await;
+        let room = self.make_room(id, may_replace, call.deadline).await;
         let (now, approved) = (self.tenure.context.host.now(), Mutex::new(None));
         let allowed = |state: &State| {
             state.properties.check_writable()?;
@@ -262,10 +263,16 @@ impl Loads {
     }
 
     /// What a load replaces is kept for undoing, on the same conditions as what is deleted.
-    async fn make_room(&self, id: LoadId, deadline: Instant) -> Result<(), Error> {
+    async fn make_room(
+        &self,
+        id: LoadId,
+        may_replace: Result<(), Error>,
+        deadline: Instant,
+    ) -> Result<(), Error> {
         let tenure = &self.tenure;
         let replaces = self.with(id, |load| Ok(load.terms.replaces))?;
         if replaces {
+            may_replace?;
             Box::pin(deletion::prepare(tenure, deadline)).await?;
         }
         let saved = tenure.context.host.until(deadline, tenure.head.lock()).await;
