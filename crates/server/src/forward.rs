@@ -237,7 +237,8 @@ pub(crate) enum Message {
 /// Which copies a listing is of.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct WantedCopies {
-    pub(crate) tenant: Tenant,
+    /// Who started them. `None` for anyone.
+    pub(crate) tenant: Option<Tenant>,
     pub(crate) destination: Name,
     pub(crate) after: Option<freshet_api::OperationCursor>,
     pub(crate) limit: usize,

@@ -4,6 +4,7 @@
 //! a copy that only a lost node knew of. Nobody would go on with that one either, until its client polls it.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Included, Unbounded};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::forward::{Message, WantedCopies};
+use crate::keys::{Access, Grant};
 use crate::reply::Reply;
 
 /// How long a finished copy is listed.
@@ -73,30 +75,28 @@ impl Operations {
 
     pub(crate) fn answer(&self, question: &WantedCopies, now: Instant) -> Answer {
         let all = self.0.lock();
-        let own = all.range((question.tenant, question.after.unwrap_or_default())..);
-        let wanted = own.take_while(|((tenant, _), _)| *tenant == question.tenant).filter(
-            |((_, place), it)| {
-                Some(*place) > question.after
-                    && it.destination == question.destination
-                    && it.ended_at.is_none_or(|at| now < at + KEPT_FOR)
-            },
-        );
-        Answer(
-            wanted
-                .take(question.limit)
-                .map(|((_, place), it)| (*place, it.known.clone()))
-                .collect(),
-        )
+        let from = question.tenant.map_or(Unbounded, |it| Included((it, Default::default())));
+        let theirs = all.range((from, Unbounded));
+        let theirs = theirs.take_while(|((it, _), _)| question.tenant.is_none_or(|own| own == *it));
+        let mut wanted = Vec::from_iter(theirs.filter(|((_, place), it)| {
+            Some(*place) > question.after
+                && it.destination == question.destination
+                && it.ended_at.is_none_or(|at| now < at + KEPT_FOR)
+        }));
+        wanted.sort_by_key(|((_, place), _)| *place);
+        wanted.truncate(question.limit);
+        Answer(wanted.into_iter().map(|((_, place), it)| (*place, it.known.clone())).collect())
     }
 
-    /// Answers the call that has this `query` string.
+    /// Answers the call that has this `query` string. A key sees its tenant's copies, and an admin key all.
     pub(crate) async fn list(
         &self,
         (host, cluster): (&Host, &Cluster),
-        (tenant, destination): (Tenant, &Name),
+        (grant, destination): (&Grant, &Name),
         query: &str,
     ) -> Result<Reply, Error> {
         let (after, page_size) = api::parse_operations(query)?;
+        let tenant = (grant.access != Access::Admin).then_some(grant.tenant);
         let question =
             WantedCopies { tenant, destination: destination.clone(), after, limit: page_size + 1 };
         let ask = async |node| {

@@ -304,3 +304,21 @@ async fn a_branch_names_its_parent_only_to_a_key_that_reaches_that() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_tenants_copies_are_listed_to_it_and_to_an_admin_key_alone() {
+    let tenants = Tenants::start().await;
+    let acme = Tenant::add(&tenants, "acme").await;
+    acme.post("a", json!({"upsert_rows": [{"id": 7}]})).await;
+    let started = acme.post("copy/async", json!({"source_namespace": "a"})).await;
+    let wide = tenants.client(1, &tenants.mint("wide --access write --all-namespaces").await);
+    let path = format!("/v1/namespaces/@{}.copy/operations", acme.id);
+    for (client, expected) in [(tenants.cluster.client(1), &started["token"]), (wide, &Value::Null)]
+    {
+        let reply = send(&client, "GET", &path, "").await;
+        let listed: Value = serde_json::from_slice(&reply.body).unwrap();
+        assert_eq!((reply.status, &listed["operations"][0]["token"]), (200, expected));
+    }
+    let listed = acme.ok("GET", "/v1/namespaces/copy/operations", "").await;
+    assert_eq!(listed["operations"][0]["token"], started["token"]);
+}

@@ -325,7 +325,7 @@ impl Node {
             Endpoint::List => apart(|| self.list(grant, head)).await.unwrap_or_else(Reply::from),
             Endpoint::Operations(name) => {
                 let (node, query) = ((host, self.cluster()), head.uri.query().unwrap_or_default());
-                let list = || self.0.background.operations.list(node, (grant.tenant, name), query);
+                let list = || self.0.background.operations.list(node, (grant, name), query);
                 apart(list).await.unwrap_or_else(Reply::from)
             }
             Endpoint::Prefixes => {
