@@ -215,3 +215,13 @@ def test_the_holder_of_a_token_cannot_make_its_unknown_attribute_null(plain):
         send("POST", path, query, misspelt).refused(400, saying="`unknown_attributes`")
     across([plain], misspelt, **NULL).refused(400, saying="`unknown_attributes`")
     assert send("POST", path, {"top_k": 9, "unknown_attributes": "error"}, right).ok()["rows"] == [{"id": 2}]
+
+
+def test_a_bare_minus_zero_stays_in_json_and_is_zero_in_any_other_type(namespace):
+    schema = '{"source": {"type": "json"}, "count": {"type": "uint"}}'
+    rows = '[{"id": -0, "source": -0, "count": -0, "new": -0}, {"id": 1, "source": [-0, null]}]'
+    send("POST", namespace.v2, f'{{"upsert_rows": {rows}, "schema": {schema}}}'.encode()).ok()
+    text = namespace.try_query(top_k=2, include_attributes=["source"]).text
+    assert '"source":-0}' in text and '"source":[-0,null]' in text
+    assert namespace.rows()[0] == {"id": 0, "source": 0, "count": 0, "new": 0}
+    assert namespace.schema()["new"]["type"] == "int"

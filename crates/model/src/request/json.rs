@@ -44,6 +44,7 @@ impl Literal {
             Self::Float(number) if !number.is_finite() => return None,
             Self::Huge(digits) if !digits.parse().is_ok_and(f64::is_finite) => return None,
             Self::Huge(digits) | Self::Decimal(digits) => digits.to_string(),
+            Self::Negative(0) => "-0".into(),
             Self::String(text) => serde_json::to_string(&**text).ok()?,
             Self::Numbers(text) => {
                 text.split(',').try_for_each(|it| finite(&Self::number(it.trim())))?;

@@ -34,7 +34,7 @@ pub enum Literal {
     Bool(bool),
     /// An integer that is not negative.
     Unsigned(u64),
-    /// A negative integer.
+    /// A negative integer, or in a row `-0`, which only the type `json` tells from 0.
     Negative(i64),
     /// The digits of an integer that needs more than 64 bits.
     Huge(Box<str>),
@@ -86,6 +86,7 @@ impl Literal {
                     && (number == 0.0 || number.abs() >= 1e-4);
                 if is_plain { Self::Float(number) } else { Self::Decimal(text.into()) }
             }
+            Self::Unsigned(0) if text.starts_with('-') => Self::Negative(0),
             other => other,
         }
     }
@@ -148,6 +149,7 @@ impl Literal {
         Some(match (scalar_type, self) {
             (ScalarType::Bool, Self::Bool(value)) => Scalar::Bool(*value),
             (ScalarType::Uint, Self::Unsigned(number)) => Scalar::Uint(*number),
+            (ScalarType::Uint, Self::Negative(0)) => Scalar::Uint(0),
             (ScalarType::Int, Self::Unsigned(number)) => Scalar::Int((*number).try_into().ok()?),
             (ScalarType::Int, Self::Negative(number)) => Scalar::Int(*number),
             (ScalarType::Float, _) => Scalar::Float(Float(self.to_float()?)),

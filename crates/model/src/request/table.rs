@@ -68,6 +68,7 @@ impl Table {
         self.logical_bytes += id.logical_bytes();
         self.ids.push(Id(match id {
             Literal::Unsigned(number) => Scalar::Uint(number),
+            Literal::Negative(0) => Scalar::Uint(0),
             Literal::String(text) if (1..=MAX_ID_BYTES).contains(&text.len()) => {
                 Scalar::String(text)
             }
