@@ -4,10 +4,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use freshet_model::request::limits::{MAX_COMPUTED, MAX_SUBQUERIES};
 use freshet_model::request::{Collapse, ComputeRequest, OutputRequest, Subquery};
-use freshet_model::{Answer, Computed, Error, Id, Measure, NAMESPACE, Name, Row, refuse};
+use freshet_model::{Answer, Computed, Error, Id, Measure, NAMESPACE, Name, Row, Tally, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -111,15 +112,23 @@ impl Fusion {
         Ok(fusion)
     }
 
-    /// The fused rows, and then the aggregates among the `answers`.
-    pub(crate) fn apply(&self, answers: &[Answer]) -> Vec<Answer> {
+    /// The fused rows, and then the aggregates among the `answers`. If it leaves out near-copies, `clock` times that.
+    pub(crate) fn apply(
+        &self,
+        answers: &[Answer],
+        clock: impl Fn() -> Duration,
+    ) -> (Vec<Answer>, Option<Tally>) {
         let is_ranking = |answer: &&Answer| matches!(answer, Answer::Rows(_));
         let fused = self.fuse(answers.iter().filter(is_ranking));
-        [fused].into_iter().chain(answers.iter().filter(|it| !is_ranking(it)).cloned()).collect()
+        let began = (self.page.min_distance > 0.0).then(&clock);
+        let rows = self.page.cut(fused, POINT);
+        let collapsing = began.map(|began| Tally::of_run(rows.len(), clock() - began));
+        let aggregates = answers.iter().filter(|it| !is_ranking(it)).cloned();
+        ([Answer::Rows(rows)].into_iter().chain(aggregates).collect(), collapsing)
     }
 
     /// Best first, and then by id. Each row has all that any query returned of it.
-    fn fuse<'a>(&self, answers: impl Iterator<Item = &'a Answer>) -> Answer {
+    fn fuse<'a>(&self, answers: impl Iterator<Item = &'a Answer>) -> impl Iterator<Item = Row> {
         let mut found: BTreeMap<_, (Row, f64)> = BTreeMap::new();
         for (answer, weight) in answers.zip(self.weights) {
             for (row, rank) in answer.rows().iter().zip(1u32..) {
@@ -143,7 +152,7 @@ impl Fusion {
             *counts.entry(group).and_modify(|count| *count += 1).or_insert(1) <= self.group_limit
         });
         let shown = |(row, score)| Row { distance: Some(Measure::Double(score)), ..row };
-        Answer::Rows(self.page.cut(scored.into_iter().map(shown), POINT))
+        scored.into_iter().map(shown)
     }
 }
 

@@ -12,8 +12,8 @@ use freshet_governor::{Stages, hold, spend};
 use freshet_model::request::format_datetime;
 use freshet_model::{
     Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, Notes,
-    Packing, Precision, QueryOutcome, Recall, Row, Scalar, Schema, Stamps, Tally, TenantId, Value,
-    Vector, WriteOutcome, sparse_key, sparse_weight,
+    Packing, Phase, Precision, QueryOutcome, Recall, Row, Scalar, Schema, Stamps, Tally, TenantId,
+    Value, Vector, WriteOutcome, sparse_key, sparse_weight,
 };
 use half::f16;
 use serde::{Deserialize, Serialize};
@@ -82,7 +82,7 @@ fn render_change(message: &str, outcome: &WriteOutcome, total: Duration) -> Vec<
 
 /// The reply to a query.
 pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timing) -> Vec<u8> {
-    QueryReply::new(outcome, options).render(timing)
+    QueryReply::new(outcome, options, Duration::default).render(timing)
 }
 
 /// How many rows a query returns, and their billed size.
@@ -108,14 +108,22 @@ pub struct QueryReply<'a> {
     outcome: &'a QueryOutcome,
     options: ReplyOptions,
     fused: Option<Vec<Answer>>,
+    /// What it took to leave out the near-copies among those.
+    collapsing: Option<Tally>,
     returned: Returned,
 }
 
 impl<'a> QueryReply<'a> {
-    /// Does that fusion.
-    pub fn new(outcome: &'a QueryOutcome, options: ReplyOptions) -> Self {
-        let fused = options.fusion.map(|fusion| fusion.apply(&outcome.answers));
-        let reply = Self { outcome, options, fused, returned: Returned::default() };
+    /// Does that fusion. `clock` times it for a profile.
+    pub fn new(
+        outcome: &'a QueryOutcome,
+        options: ReplyOptions,
+        clock: impl Fn() -> Duration,
+    ) -> Self {
+        let (fused, collapsing) =
+            options.fusion.map(|it| it.apply(&outcome.answers, clock)).unzip();
+        let (collapsing, returned) = (collapsing.flatten(), Returned::default());
+        let reply = Self { outcome, options, fused, collapsing, returned };
         Self { returned: reply.answers().iter().fold(reply.returned, Returned::and), ..reply }
     }
 
@@ -150,7 +158,10 @@ impl<'a> QueryReply<'a> {
         if !outcome.lacking.is_empty() {
             out.text(r#","lacking":"#).json(&outcome.lacking);
         }
-        outcome.notes.iter().for_each(|notes| out.notes(notes, outcome.answers.len()));
+        outcome
+            .notes
+            .iter()
+            .for_each(|notes| out.notes(notes, outcome.answers.len(), self.collapsing));
         let (size, ratio) = (outcome.size, outcome.cache_hit_ratio);
         out.text(r#","billing":{"billable_logical_bytes_queried":"#).json(&size.logical_bytes);
         out.text(r#","billable_logical_bytes_returned":"#).json(&returned_bytes);
@@ -409,18 +420,24 @@ impl Buffer {
         }
     }
 
-    /// Any queries beyond those that were `asked` are probes.
-    fn notes(&mut self, Notes { lacks_candidates, profile }: &Notes, asked: usize) {
+    /// Any queries beyond those that were `asked` are probes. A fusion's `collapsing` is the last step.
+    fn notes(
+        &mut self,
+        Notes { lacks_candidates, profile }: &Notes,
+        asked: usize,
+        collapsing: Option<Tally>,
+    ) {
         if *lacks_candidates {
             self.member("candidates_exhausted").json(&true);
         }
         let Some(profile) = profile else { return };
         let milliseconds = |time: Duration| time.as_micros() as f64 / 1e3;
         let steps = profile.steps().iter().filter(|it| it.0.1.is_none_or(|query| query < asked));
+        let steps = steps.copied().chain(collapsing.map(|it| ((Phase::Collapse, None), it)));
         let steps = steps.map(|((phase, query), Tally { runs, rows, time, wait })| {
             json!({
                 "step": phase, "query": query, "runs": runs, "rows": rows,
-                "ms": milliseconds(*time), "wait_ms": milliseconds(*wait),
+                "ms": milliseconds(time), "wait_ms": milliseconds(wait),
             })
         });
         self.member("profile").json(&Vec::from_iter(steps));

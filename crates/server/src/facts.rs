@@ -1,11 +1,13 @@
 //! What a record needs to know of a request's body and its answer. Only an owner parses those, so this
 //! travels back to the router with the reply.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_api::{self as api, Returned};
 use freshet_governor::Stages;
+use freshet_host::Host;
 use freshet_model::request::{
     AggregateRequest, GroupKey, OutputRequest, QueryRequest, TermRequest, WriteRequest,
     format_datetime,
@@ -97,11 +99,13 @@ impl Facts {
 
     /// The reply to a query, and its facts. With `id_labels`, those list its ids.
     pub(crate) fn render_query(
+        host: &Host,
         outcome: &QueryOutcome,
         (options, timing): (api::ReplyOptions, api::Timing),
         id_labels: Option<IdLabels>,
     ) -> (Vec<u8>, Self) {
-        let reply = api::QueryReply::new(outcome, options);
+        let stopwatch = LazyCell::new(|| host.stopwatch());
+        let reply = api::QueryReply::new(outcome, options, || stopwatch());
         let returned = reply.returned();
         let stamp = if let Stamps::One(stamp) = outcome.stamps { stamp } else { 0 };
         let search = Search(timing.stages, outcome.size.logical_bytes, returned, stamp);

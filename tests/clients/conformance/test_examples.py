@@ -112,3 +112,12 @@ def test_a_profile_counts_each_steps_rows_and_changes_no_answer(world: World) ->
     else:
         assert rows["select", None] == len(matches) and rows["compute", 1] == 5
     world.try_ask(queries=[{"limit": 1, "profile": True}]).refused(400, saying="whole request")
+
+
+def test_a_profile_has_the_collapse_of_a_fusion(world: World) -> None:
+    if world.hidden:
+        return world.try_ask(limit=1, profile=True).refused(400, saying="with a token")
+    queries = [{"rank_by": KNN, "limit": 20}, {"rank_by": ["text", "BM25", "rent"], "limit": 20}]
+    for limit, expected in [(3, []), ({"total": 3, "distinct": {"vector": "vector", "min_dist": 0.01}}, [(None, 3)])]:
+        profile = world.ask(queries=queries, rerank_by=["RRF"], limit=limit, profile=True)["profile"]
+        assert [(step["query"], step["rows"]) for step in profile if step["step"] == "collapse"] == expected

@@ -144,8 +144,8 @@ async fn answer(
     let timing =
         api::Timing { execution: host.now() - began, total: host.now() - arrival.received, stages };
     let bytes = if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) { 0 } else { usize::MAX };
-    let render =
-        move || memory.cover(|| Facts::render_query(&outcome, (options, timing), id_labels));
+    let (clock, form) = (host.clone(), (options, timing));
+    let render = move || memory.cover(|| Facts::render_query(&clock, &outcome, form, id_labels));
     let (body, facts) = sized(host, Lane::Query, bytes, render).await.map_err(Error::from)?;
     Ok(compress(host, Reply { facts, ..Reply::ok(body) }, accepts_gzip).await)
 }

@@ -255,11 +255,12 @@ impl Owner {
         let form =
             (*options, api::Timing { execution, total: work.attempt.waited + execution, stages });
         if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) {
-            let (body, facts) = Facts::render_query(&outcome, form, id_labels);
+            let (body, facts) = Facts::render_query(&self.host, &outcome, form, id_labels);
             return Ok(Reply { facts, ..Reply::ok(body) });
         }
         // The text is charged to the account as it is written.
-        let render = move || Facts::render_query(&outcome, form, id_labels);
+        let host = self.host.clone();
+        let render = move || Facts::render_query(&host, &outcome, form, id_labels);
         let (body, facts) = apart(|| self.host.compute(Lane::Query, render)).await;
         // The rows are gone by now, and only their text is left.
         account.memory.resize(body.len() as u64).map_err(Error::from)?;
