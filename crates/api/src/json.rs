@@ -277,6 +277,11 @@ pub fn inside_array(raw: &RawValue) -> Option<&str> {
     raw.get().strip_prefix('[')?.strip_suffix(']')
 }
 
+/// The name of the first of the `fields` that is given.
+pub fn first_given<const N: usize>(fields: [(&'static str, bool); N]) -> Option<&'static str> {
+    fields.into_iter().find_map(|(name, given)| given.then_some(name))
+}
+
 /// Whether `raw` is an object.
 pub fn is_object(raw: &RawValue) -> bool {
     raw.get().starts_with('{')

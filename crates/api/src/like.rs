@@ -146,13 +146,16 @@ impl Like {
         if each.len() > 1 { Some(json!(["Or", each])) } else { each.pop() }
     }
 
-    /// The body of the query for its rows' vectors `name`, if it has any rows.
-    pub fn lookup(&self, name: &str) -> Option<Vec<u8>> {
+    /// The body of the query for its rows' vectors `name`, if it has any rows. It is bound to the schemas of the
+    /// `other` namespaces too, as far as those exist.
+    pub fn lookup(&self, name: &str, others: &[Name]) -> Option<Vec<u8>> {
         let mut body =
             json!({"filters": self.filter()?, "limit": MAX_EXAMPLES, "include_attributes": [name]});
-        let namespaces = BTreeSet::from_iter(self.rows().flat_map(|row| &row.namespace));
+        let namespaces = self.rows().flat_map(|row| &row.namespace).chain(others);
+        let namespaces = BTreeSet::from_iter(namespaces);
         if !namespaces.is_empty() {
             body["namespaces"] = json!(namespaces);
+            body["ignore_missing"] = json!(!others.is_empty());
         }
         Some(body.to_string().into())
     }

@@ -8,6 +8,8 @@ use freshet_model::{Error, refuse};
 use serde::Deserialize;
 use serde_json::json;
 
+use crate::json::first_given;
+
 /// The most for a label or a digest, which an owner keeps in memory.
 const MAX_TEXT_BYTES: usize = 128;
 
@@ -78,7 +80,7 @@ impl LoadBody {
             ("end", self.end.is_some()),
             ("digest", self.digest.is_some()),
         ];
-        if let Some((name, _)) = left.iter().find(|(_, is_given)| *is_given) {
+        if let Some(name) = first_given(left) {
             refuse!("this step of a load takes no `{name}`");
         }
         Ok(step)

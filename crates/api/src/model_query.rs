@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use freshet_model::request::limits::{MAX_QUERY_TEXT_CHARS, MAX_SUBQUERIES};
 use freshet_model::request::{EMBED, EmbedTarget, excerpt};
-use freshet_model::{Error, Vector, VectorAttribute, embeddings_of, refuse};
+use freshet_model::{Error, Name, Vector, VectorAttribute, embeddings_of, refuse};
 use serde_json::json;
 use serde_json::value::RawValue;
 use zerocopy::IntoBytes;
@@ -187,9 +187,10 @@ impl Examples {
         }
     }
 
-    /// The body of the query for the vectors of those that are rows, if any are.
-    pub fn lookup(&self, target: &VectorAttribute) -> Option<Vec<u8>> {
-        self.like.lookup(&target.name)
+    /// The body of the query for the vectors of those that are rows, if any are. It is bound to the schemas of the
+    /// `other` namespaces too.
+    pub fn lookup(&self, target: &VectorAttribute, others: &[Name]) -> Option<Vec<u8>> {
+        self.like.lookup(&target.name, others)
     }
 
     /// Their weighted mean, given the `reply` to that query. Their texts must have been [filled](ModelQuery::fill).

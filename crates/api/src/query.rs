@@ -6,8 +6,8 @@ use freshet_model::request::limits::{
     MAX_QUERY_VECTORS, MAX_RECALL_SAMPLES, MAX_SUBQUERIES, RESIDENT_PER_QUERY_BYTE,
 };
 use freshet_model::request::{
-    Attributes, CursorRequest, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest,
-    Subquery, Trim, VectorSource,
+    Attributes, CursorRequest, Expression, OutputRequest, PerGroup, QueryRequest, RankBy,
+    RecallRequest, Subquery, Trim, VectorSource,
 };
 use freshet_model::{ClusterShare, Error, Measure, Metric, Vector, refuse};
 use serde::{Deserialize, Deserializer};
@@ -19,7 +19,8 @@ use crate::embed::parse_query_vector;
 use crate::filter::optional_filter;
 use crate::fusion::Fusion;
 use crate::json::{
-    self, Elements, Object, as_text, count, inside_array, is_object, parse_body, parse_part,
+    self, Elements, Object, as_text, count, first_given, inside_array, is_object, parse_body,
+    parse_part,
 };
 use crate::like::Like;
 use crate::limit::Limit;
@@ -70,11 +71,20 @@ struct QueryBody<'a> {
     consistency: Option<Object<Consistency>>,
     unknown_attributes: Option<UnknownAttributes>,
     profile: Option<bool>,
+    among: Option<&'a RawValue>,
     /// Put aside rather than parsed in place, so that nesting them cannot recurse.
     queries: Option<Elements<&'a RawValue, MAX_SUBQUERIES>>,
     group_by: Option<&'a RawValue>,
     compute_attributes: Option<&'a RawValue>,
     rerank_by: Option<&'a RawValue>,
+}
+
+/// What a request says once, for all of its queries.
+#[derive(Clone, Copy)]
+struct Common<'a> {
+    unknown_is_null: bool,
+    is_profiled: bool,
+    among: Option<&'a RawValue>,
 }
 
 fn present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Option<T>, D::Error> {
@@ -163,13 +173,13 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     }
     let base64_vectors = query.vector_encoding.take() == Some(VectorEncoding::Base64);
     let options = ReplyOptions { base64_vectors, multi: query.queries.is_some(), fusion: None };
-    let unknown_is_null = query.unknown_attributes.take() == Some(UnknownAttributes::Null);
-    let is_profiled = query.profile.take() == Some(true);
+    let common = Common {
+        unknown_is_null: query.unknown_attributes.take() == Some(UnknownAttributes::Null),
+        is_profiled: query.profile.take() == Some(true),
+        among: query.among.take(),
+    };
     let Some(Elements(queries)) = query.queries.take() else {
-        return Ok((
-            QueryRequest(vec![query.into_subquery(unknown_is_null, is_profiled)?]).with_probes(),
-            options,
-        ));
+        return Ok((QueryRequest(vec![query.into_subquery(common)?]).with_probes(), options));
     };
     let (mut fusing, is_page) = (None, query.rerank_by.is_some() && query.offset.is_some());
     if let Some(raw) = query.rerank_by {
@@ -188,8 +198,9 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     let parse = |raw| {
         let Object::<QueryBody>(query) = parse_part("queries", raw)?;
         let computed_bytes = query.compute_attributes.map_or(0, |it| it.get().len() as u64);
-        hold(copies * computed_bytes * RESIDENT_PER_QUERY_BYTE);
-        query.into_subquery(unknown_is_null, is_profiled)
+        let among_bytes = common.among.map_or(0, |it| it.get().len() as u64);
+        hold((copies * computed_bytes + among_bytes) * RESIDENT_PER_QUERY_BYTE);
+        query.into_subquery(common)
     };
     let mut queries: Vec<Subquery> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
     queries.iter_mut().for_each(|query| query.is_page |= is_page);
@@ -257,8 +268,7 @@ impl QueryBody<'_> {
 
     fn into_subquery(
         mut self,
-        unknown_is_null: bool,
-        is_profiled: bool,
+        Common { unknown_is_null, is_profiled, among }: Common<'_>,
     ) -> Result<Subquery, Error> {
         if self.rerank_by.is_some() {
             refuse!("`rerank_by` must stand beside `queries`");
@@ -269,10 +279,16 @@ impl QueryBody<'_> {
             ("vector_encoding", self.vector_encoding.is_some()),
             ("unknown_attributes", self.unknown_attributes.is_some()),
             ("profile", self.profile.is_some()),
+            ("among", self.among.is_some()),
         ]) {
             refuse!("`{field}` belongs to the whole request, not to one of its `queries`");
         }
-        let filter = optional_filter("filters", self.filters)?;
+        let mut filter = optional_filter("filters", self.filters)?;
+        let among = optional_filter("among", among)?;
+        let has_among = among.is_some();
+        if has_among {
+            filter = Some(Expression::And(among.into_iter().chain(filter).collect()));
+        }
         let metric = self.distance_metric.map(Metric::from);
         let recall_target = parse_recall_target(self.recall_target)?;
         let parse_share = |raw: &RawValue| ClusterShare::parse(raw.get().parse().ok());
@@ -320,6 +336,7 @@ impl QueryBody<'_> {
         Ok(Subquery {
             trim: is_trimmed.then(|| Box::new(Trim { max_distance, collapse })),
             filter,
+            has_among,
             metric,
             recall_target,
             cluster_share,
@@ -416,10 +433,6 @@ fn parse_group_order(raw: &RawValue) -> Result<Vec<(String, bool)>, Error> {
             "with `group_by`, `order_by` is [label, \"asc\" or \"desc\"], or a list of those"
         ),
     }
-}
-
-fn first_given<const N: usize>(fields: [(&'static str, bool); N]) -> Option<&'static str> {
-    fields.into_iter().find_map(|(name, given)| given.then_some(name))
 }
 
 fn parse_rank_by(raw: &RawValue) -> Result<RankBy, Error> {

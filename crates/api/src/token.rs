@@ -1,7 +1,8 @@
 //! Tokens that carry a filter: the request for one, and what it does to a query and its reply.
 //!
 //! The filter is joined to the query's JSON, so every node that then has a part in it sees an ordinary query, and
-//! none can forget it. Rows are chosen in only two places: a query's `filters`, and those of a `$select`.
+//! none can forget it. Rows are chosen in only two places: a query's `filters`, and those of a `$select`. Where
+//! words are scored, the request's `among` takes the place of the first, since that also chooses the rows that are counted.
 
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ pub(crate) const MAX_SECONDS: usize = 24 * 3600;
 const MAX_JSON_DEPTH: usize = 2 * MAX_FILTER_DEPTH + 4;
 const SELECT: &str = "$select";
 const FILTERS: &str = "filters";
+const AMONG: &str = "among";
 
 /// What a token is to allow.
 #[derive(Clone, Debug)]
@@ -98,27 +100,36 @@ pub fn with_filter(body: &[u8], filter: &str) -> Result<Vec<u8>, Error> {
             "with a token, a query cannot have a `profile`, which tells of rows that it may not see"
         );
     }
-    match outer.take::<Elements<Box<RawValue>, MAX_SUBQUERIES>>("queries")? {
-        None => join(&mut outer, filter, 0)?,
-        Some(Elements(queries)) => {
-            let joined = queries.iter().map(|raw| {
-                let mut query = Fields::parse("queries", raw)?;
-                join(&mut query, filter, 0).map(|()| query.0)
-            });
-            outer.set("queries", &joined.collect::<Result<Vec<_>, _>>()?);
-        }
+    if outer.0.contains_key(AMONG) || outer.0.values().any(|raw| may_score_words(raw)) {
+        // Otherwise a score would tell how many of the other rows have a word.
+        join(&mut outer, AMONG, filter, 0)?;
+    } else if let Some(Elements(queries)) =
+        outer.take::<Elements<Box<RawValue>, MAX_SUBQUERIES>>("queries")?
+    {
+        let joined = queries.iter().map(|raw| {
+            let mut query = Fields::parse("queries", raw)?;
+            join(&mut query, FILTERS, filter, 0).map(|()| query.0)
+        });
+        outer.set("queries", &joined.collect::<Result<Vec<_>, _>>()?);
+    } else {
+        join(&mut outer, FILTERS, filter, 0)?;
     }
     Ok(raw_json(&outer.0).get().into())
 }
 
-/// Joins `filter` to that of a query or a subquery, and to those of all the subqueries anywhere within it.
-fn join(query: &mut Fields, filter: &RawValue, depth: usize) -> Result<(), Error> {
+/// Joins `filter` to that `field` of a query or a subquery, and to the filters of all the subqueries anywhere within it.
+fn join(query: &mut Fields, field: &str, filter: &RawValue, depth: usize) -> Result<(), Error> {
     join_within(query, filter, depth)?;
-    match query.take::<Box<RawValue>>(FILTERS)? {
-        Some(own) => query.set(FILTERS, &("And", [filter, &*own])),
-        None => query.set(FILTERS, &filter),
+    match query.take::<Box<RawValue>>(field)? {
+        Some(own) => query.set(field, &("And", [filter, &*own])),
+        None => query.set(field, &filter),
     }
     Ok(())
+}
+
+/// It may be spelled with escapes, each of which begins in one of these two ways.
+fn may_score_words(raw: &RawValue) -> bool {
+    ["BM25", "\\u003", "\\u004"].iter().any(|it| raw.get().contains(it))
 }
 
 fn join_within(object: &mut Fields, filter: &RawValue, depth: usize) -> Result<(), Error> {
@@ -141,7 +152,7 @@ fn join_to_subqueries(
     if is_object(raw) {
         let mut object = Fields::parse(FILTERS, raw)?;
         match object.0.contains_key(SELECT) {
-            true => join(&mut object, filter, depth)?,
+            true => join(&mut object, FILTERS, filter, depth)?,
             false => join_within(&mut object, filter, depth)?,
         }
         *raw = raw_json(&object.0);

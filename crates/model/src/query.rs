@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use crate::{
-    AttributeId, Computation, Document, Effort, Field, Filter, Id, MultiQuery, Schema, Score, Term,
-    Vector, VectorId,
+    AttributeId, Bm25, Computation, Document, Effort, Field, Filter, Highlight, Id, MultiQuery,
+    Schema, Score, Term, Vector, VectorId,
 };
 
 /// One query. A multi-query is several of these on one snapshot.
@@ -30,6 +30,23 @@ impl Query {
         };
         let ranked = if let Some(Ranking::Score(score)) = ranking { Some(score) } else { None };
         ranked.into_iter().chain(computed.iter().filter_map(|(_, it)| it.score()))
+    }
+
+    /// Has `change` see each keyword query of those scores.
+    pub(crate) fn change_keyword_queries(&mut self, mut change: impl FnMut(&mut Bm25)) {
+        let Output::Rows { ranking, projection, .. } = &mut self.output else { return };
+        let ranking =
+            if let Ranking::PerGroup { ranking, .. } = ranking { ranking } else { ranking };
+        if let Ranking::Score(score) = ranking {
+            score.change_keyword_queries(&mut change);
+        }
+        for (_, computation) in &mut projection.computed {
+            if let Computation::Score(score) | Computation::Highlight(Highlight { score, .. }) =
+                computation
+            {
+                score.change_keyword_queries(&mut change);
+            }
+        }
     }
 
     /// Whether `part`, one of the schemas that `joint` unites, has every vector and text that it ranks by.

@@ -1,5 +1,7 @@
 //! Score expressions. No whole score is negative, though a part that reads an attribute may be.
 
+use std::sync::Arc;
+
 use crate::text::{Analysis, Bm25Parameters, ScoredTerms};
 use crate::{AttributeId, Field, Filter, SparseQuery, Worth};
 
@@ -148,6 +150,21 @@ impl Score {
             .collect()
     }
 
+    pub(crate) fn change_keyword_queries(&mut self, change: &mut impl FnMut(&mut Bm25)) {
+        match self {
+            Self::Bm25(query) => change(query),
+            Self::Sum(parts) | Self::Max(parts) => {
+                parts.iter_mut().for_each(|part| part.change_keyword_queries(change));
+            }
+            Self::Product(_, part) | Self::Curve(_, part) => part.change_keyword_queries(change),
+            Self::Sparse(_)
+            | Self::Filter(_)
+            | Self::Constant(_)
+            | Self::Attribute { .. }
+            | Self::Distance(..) => {}
+        }
+    }
+
     /// Every field that it reads, perhaps more than once.
     pub fn fields(&self) -> Vec<Field> {
         let of_leaf = |leaf: &Self| match leaf {
@@ -264,4 +281,6 @@ pub struct Bm25 {
     pub parameters: Bm25Parameters,
     /// What it looks for.
     pub terms: ScoredTerms,
+    /// If set, only the rows that pass count for how rare a term is, and how long a text usually is.
+    pub among: Option<Arc<Filter>>,
 }

@@ -98,6 +98,20 @@ impl Query {
     pub fn has_subqueries(&self) -> bool {
         self.filter.as_ref().is_some_and(Filter::has_subqueries)
     }
+
+    /// The filter [among](crate::Bm25::among) whose rows words are counted is a part of its own, and so has no others.
+    fn fill(&mut self, selects: &[Arc<Select>], values: &[Vec<Scalar>]) {
+        self.filter.iter_mut().for_each(|filter| filter.fill(selects, values));
+        let mut filled = None;
+        self.change_keyword_queries(|query| {
+            let Some(among) = query.among.as_mut().filter(|it| it.has_subqueries()) else { return };
+            let fill = || {
+                Arc::make_mut(among).fill(selects, values);
+                among.clone()
+            };
+            query.among = Some(filled.get_or_insert_with(fill).clone());
+        });
+    }
 }
 
 /// The values of a request's subqueries so far, in the order in which they were answered. With these, a node
@@ -143,10 +157,7 @@ impl Selected {
             let Some(values) = rest.split_off(..selects.len()) else {
                 return Stage::Selecting(selects.iter().map(|it| it.to_query()).collect());
             };
-            queries
-                .iter_mut()
-                .flat_map(|it| &mut it.filter)
-                .for_each(|it| it.fill(&selects, values));
+            queries.iter_mut().for_each(|query| query.fill(&selects, values));
         }
     }
 }

@@ -151,11 +151,20 @@ impl<'a> Answering<'a, '_> {
         query: &mut ModelQuery,
         vectors: &[VectorAttribute],
     ) -> Result<(), Reply> {
+        let queried = match (&self.scope, self.token_filter) {
+            (Scope::Across((grant, _), named), Some(_)) => {
+                named.iter().map(|name| grant.show(name)).collect()
+            }
+            _ => Vec::new(),
+        };
         for examples in query.examples.clone() {
             let target = examples.target(vectors)?;
-            let rows = match examples.lookup(target) {
-                Some(body) => Some(self.look_up(body).await?),
-                None => None,
+            let rows = match self.look_up(examples.lookup(target, &[])).await {
+                // A token's filter may name an attribute that only the other namespaces have. It is then null here.
+                Err(refusal) if refusal.status == 400 && !queried.is_empty() => {
+                    self.look_up(examples.lookup(target, &queried)).await?
+                }
+                rows => rows?,
             };
             let bytes = self.request.body.len() + rows.as_ref().map_or(0, |it| it.body.len());
             let (theirs, vector) = (examples.clone(), target.clone());
@@ -167,7 +176,8 @@ impl<'a> Answering<'a, '_> {
     }
 
     /// The query's own filters do not hold for its examples, but a token's does.
-    async fn look_up(&mut self, mut body: Vec<u8>) -> Result<Reply, Reply> {
+    async fn look_up(&mut self, body: Option<Vec<u8>>) -> Result<Option<Reply>, Reply> {
+        let Some(mut body) = body else { return Ok(None) };
         if let Some(filter) = self.token_filter {
             body = freshet_api::with_filter(&body, filter)?;
         }
@@ -179,7 +189,7 @@ impl<'a> Answering<'a, '_> {
         if let Scope::Across(_, named) = &self.scope {
             self.looked_up.extend_from_slice(named);
         }
-        if reply.status == 200 { Ok(reply) } else { Err(reply) }
+        if reply.status == 200 { Ok(Some(reply)) } else { Err(reply) }
     }
 
     fn caller(&self) -> Caller<'a> {

@@ -80,7 +80,7 @@ fn paths() -> Value {
             "post": change("startCopy", "Start a copy in the background.", Some("CopySource"), "Started"),
         },
         "/v1/namespaces/{namespace}/operations": {
-            "get": operation("listCopies", "List such copies into a namespace, oldest first.", None, "Operations", &["namespace", "page_size", "cursor"]),
+            "get": operation("listCopies", "List such copies into a namespace, oldest first: the tenant's own, or for an admin key all.", None, "Operations", &["namespace", "page_size", "cursor"]),
         },
         "/v1/namespaces/{namespace}/operations/{token}": {
             "get": operation("pollCopy", "See how such a copy stands, or apply a deferred change and get its own reply.", None, "Operation", &["namespace", "token"]),

@@ -401,7 +401,11 @@ fn query_fields() -> [Property; 16] {
             with(number(), "minimum", 0),
             "With `ANN` or `kNN`: leaves out rows that are further.",
         ),
-        ("filters", named("Filter"), "Applied before the limit."),
+        (
+            "filters",
+            named("Filter"),
+            "Applied before the limit. Beside attributes, a query may name `$written_at`, the time of a row's last change, and across namespaces `$namespace`.",
+        ),
         ("include_attributes", either(&[boolean(), array(string())]), "True is all of them."),
         ("exclude_attributes", array(string()), "Return all attributes but these."),
         ("distance_metric", named("Metric"), "If given, it must be the namespace's."),
@@ -422,12 +426,13 @@ fn query_fields() -> [Property; 16] {
 }
 
 #[rustfmt::skip]
-fn request_fields() -> [Property; 4] {
+fn request_fields() -> [Property; 5] {
     let consistency = object(&[], [
         ("level", one_of(&["strong", "eventual"]), "Both are served as strong."),
         ("max_staleness_seconds", unsigned(), "Only with `eventual`."),
     ]);
     [
+        ("among", named("Filter"), "Joined to the filter of each query, but not to a `$select`'s. `BM25` counts words only in the rows that pass."),
         ("consistency", consistency, "Every query sees every acknowledged write."),
         ("profile", boolean(), "Adds each step's rows and time to the reply. Not with a token."),
         ("vector_encoding", one_of(&["float", "base64"]), "For the vectors in the reply."),

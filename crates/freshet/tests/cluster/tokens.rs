@@ -184,3 +184,79 @@ async fn a_token_ends_with_its_time_or_its_key_and_cannot_be_changed() {
     let log = std::fs::read_to_string(tenants.cluster.node(1).log()).unwrap();
     assert!(!log.contains(&lasting[20..]));
 }
+
+#[tokio::test]
+async fn a_tokens_scores_count_only_the_words_of_its_own_rows() {
+    let tenants = Tenants::start().await;
+    let whole = tenants.client(0, &tenants.mint_as_given("whole --access write").await);
+    let bare = tenants.client(0, &tenants.mint_as_given("bare --access write").await);
+    for name in ["m-1", "m-2"] {
+        futures::join!(fill(&whole, name, true), fill(&bare, name, false));
+    }
+    let readable = json!(["readers", "Contains", "ann"]);
+    let selected = json!(["id", "In", {"$select": "id", "filters": readable}]);
+    let named = json!(["And", [readable, ["$namespace", "NotEq", "other"]]]);
+    let score = json!(["text", "BM25", "secret usual notice"]);
+    let computed = json!({"score": score, "found": ["Highlight", "text", {"rank_fragments_by": ["$fragment", "BM25", "notice"]}]});
+    let (ranked, listed) = (
+        json!({"rank_by": score, "limit": 5}),
+        json!({"limit": 2, "compute_attributes": computed}),
+    );
+    let queries = [
+        json!({"rank_by": ["Sum", [["Product", 2, score], ["id", "Eq", 4]]], "limit": 5, "filters": ["id", "Gt", 3]}),
+        json!({"rank_by": score, "limit": {"total": 5, "per": {"attributes": ["doc"], "limit": 1}}}),
+        json!({"rank_by": score, "limit": 5, "among": ["doc", "In", {"$select": "doc", "filters": ["id", "Lt", 10]}]}),
+        json!({"queries": [ranked, listed], "rerank_by": ["RRF"]}),
+        ranked,
+        listed,
+    ];
+    for filter in [&readable, &selected, &named] {
+        let asked = json!({"prefix": "m-", "filters": filter});
+        let token = post(&whole, "/v1/tokens", &asked).await.1["token"].take();
+        let holder = tenants.client(1, token.as_str().unwrap());
+        for mut query in queries.clone() {
+            for path in ["/v2/namespaces/m-1/query", "/v2/query"] {
+                if *filter != named || path == "/v2/query" {
+                    let (got, expected) =
+                        futures::join!(post(&holder, path, &query), post(&bare, path, &query));
+                    let answer = |it: &Value| (it["rows"].clone(), it["results"].clone());
+                    assert_eq!(
+                        (got.0, answer(&got.1)),
+                        (200, answer(&expected.1)),
+                        "{query} {got:?}"
+                    );
+                }
+                query["namespaces"] = json!(["m-1", "m-2"]);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_tokens_example_may_be_in_a_namespace_that_lacks_an_attribute_of_its_filter() {
+    let tenants = Tenants::start().await;
+    let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    for (name, sealed) in [("m-1", json!({})), ("m-2", json!({"sealed": [true, false]}))] {
+        let mut columns = sealed;
+        (columns["id"], columns["vector"]) = (json!([1, 2]), json!([[0, 1], [5, 1]]));
+        let body = json!({"upsert_columns": columns, "distance_metric": "euclidean_squared"});
+        assert_eq!(post(&key, &format!("/v2/namespaces/{name}"), &body).await.0, 200);
+    }
+    let ask = async |filter: Value, namespace: &str| {
+        let token = post(&key, "/v1/tokens", &json!({"prefix": "m-", "filters": filter})).await.1;
+        let like = json!({"like": [{"$namespace": namespace, "id": 1}]});
+        let query = json!({"prefix": "m-", "rank_by": ["vector", "kNN", like], "limit": 9});
+        post(&tenants.client(1, token["token"].as_str().unwrap()), "/v2/query", &query).await.1
+    };
+    let reply = ask(json!(["sealed", "NotEq", true]), "m-1").await;
+    let row = |name| json!({"id": 2, "$dist": 25.0, "$namespace": name});
+    assert_eq!(reply["rows"], json!([row("m-1"), row("m-2")]), "{reply}");
+    for (filter, namespace, error) in [
+        (json!(["sealed", "NotEq", true]), "m-2", "no row"),
+        (json!(["sealed", "Eq", false]), "m-1", "no row"),
+        (json!(["misspelt", "NotEq", true]), "m-1", "not found"),
+    ] {
+        let reply = ask(filter, namespace).await;
+        assert!(reply["error"].as_str().is_some_and(|it| it.contains(error)), "{reply}");
+    }
+}

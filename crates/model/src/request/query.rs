@@ -12,8 +12,8 @@ use super::{
     ScoreRequest, VectorSource, excerpt,
 };
 use crate::{
-    ClusterShare, Cursor, Effort, Error, Field, Id, Metric, Output, Projection, Query, Ranking,
-    RecallQuery, RecallTarget, ScalarType, Schema, ValueType, Vector, refuse,
+    ClusterShare, Cursor, Effort, Error, Field, Filter, Id, Metric, Output, Projection, Query,
+    Ranking, RecallQuery, RecallTarget, ScalarType, Schema, ValueType, Vector, refuse,
 };
 
 /// One query or several, not yet bound.
@@ -25,6 +25,8 @@ pub struct QueryRequest(pub Vec<Subquery>);
 pub struct Subquery {
     /// `filters`
     pub filter: Option<Expression>,
+    /// Whether its request has `among`. That is then the first part of its filter, which is an `And`.
+    pub has_among: bool,
     /// The metric that the client takes the namespace to have.
     pub metric: Option<Metric>,
     /// For this query alone, in place of its vector attribute's.
@@ -249,8 +251,13 @@ impl Subquery {
             }
         };
         let bind = |filter: &Expression| binder.with_subqueries(|| filter.bind(binder));
-        let filter = self.filter.as_ref().map(bind).transpose()?;
-        Ok(Query { filter, output })
+        let mut query = Query { filter: self.filter.as_ref().map(bind).transpose()?, output };
+        if self.has_among {
+            let Some(Filter::And(parts)) = &query.filter else { unreachable!("it was joined") };
+            let among = Arc::new(parts[0].clone());
+            query.change_keyword_queries(|it| it.among = Some(among.clone()));
+        }
+        Ok(query)
     }
 }
 

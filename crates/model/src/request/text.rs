@@ -94,7 +94,8 @@ impl<'a> TextField<'a> {
         let (terms, prefixed) = self.analyse(text, *last_as_prefix)?.scored();
         self.check_sigmas(terms.tokens.iter().map(|(token, _)| token).chain(&terms.phrase_terms))?;
         let Self { attribute, analysis, options, .. } = *self;
-        let bm25 = Score::Bm25(Bm25 { attribute, analysis, parameters: options.parameters, terms });
+        let parameters = options.parameters;
+        let bm25 = Score::Bm25(Bm25 { attribute, analysis, parameters, terms, among: None });
         let Some(prefixed) = prefixed else { return Ok(bm25) };
         Ok(Score::Sum(vec![bm25, Score::Filter(self.filter(prefixed)?)]))
     }

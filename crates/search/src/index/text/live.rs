@@ -55,8 +55,8 @@ pub(super) fn count_hidden(
     }
     let rows = LazyCell::new(|| Vec::from_iter(hidden.rows()));
     let count_afresh = |list: &List| match is_worth_looking_up(hidden.count() as usize, list) {
-        true => count_listed(list, &rows),
-        false => count_postings(list, hidden),
+        true => count_listed(list, rows.iter().copied()),
+        false => count_postings(list, |row| hidden.contains(row)),
     };
     let caught_up = remembered.and_then(|it| Some((it, it.history().catch_up(hidden, lengths)?)));
     let Some((remembered, (version, totals, ahead))) = caught_up else {
@@ -68,12 +68,14 @@ pub(super) fn count_hidden(
         if list.groups().len() < MIN_REMEMBERED_GROUPS || list.positions.is_empty() {
             return count_afresh(list);
         }
-        let (known, in_ahead) =
-            (remembered.history().recall(list, version), count_listed(list, &ahead)?);
+        let (known, in_ahead) = (
+            remembered.history().recall(list, version),
+            count_listed(list, ahead.iter().copied())?,
+        );
         let count = match known {
             Some((count, mut since)) => {
                 since.sort_unstable();
-                count.saturating_add(count_listed(list, &since)?)
+                count.saturating_add(count_listed(list, since.into_iter())?)
             }
             None => count_afresh(list)?.saturating_add(in_ahead),
         };
@@ -142,26 +144,27 @@ fn totals_of(rows: &[u32], lengths: &Lengths) -> Totals {
     Totals::of(rows.iter().map(|row| lengths.get(*row)))
 }
 
-fn is_worth_looking_up(rows: usize, list: &List) -> bool {
+pub(super) fn is_worth_looking_up(rows: usize, list: &List) -> bool {
     rows * POSTINGS_PER_LOOKUP <= list.count as usize
 }
 
-/// How many of the list's postings are `hidden`.
-fn count_postings(list: &List, hidden: &Hidden) -> Result<u32, Damaged> {
+/// How many of the list's postings are of a row that `is_meant`.
+pub(super) fn count_postings(list: &List, is_meant: impl Fn(u32) -> bool) -> Result<u32, Damaged> {
     let mut count = 0;
     Cursor::new(list).for_each_group(|rows| {
-        count += rows.iter().filter(|row| hidden.contains(**row)).count() as u32;
+        count += rows.iter().filter(|row| is_meant(**row)).count() as u32;
     })?;
     Ok(count)
 }
 
 /// How many of the ascending `rows` the list has.
-fn count_listed(list: &List, rows: &[u32]) -> Result<u32, Damaged> {
-    if list.count == 0 || rows.is_empty() {
+pub(super) fn count_listed(list: &List, rows: impl Iterator<Item = u32>) -> Result<u32, Damaged> {
+    let mut rows = rows.peekable();
+    if list.count == 0 || rows.peek().is_none() {
         return Ok(0);
     }
     let mut cursor = Cursor::new(list);
-    rows.iter().map(|row| Ok(u32::from(cursor.seek(*row)?.is_some()))).sum()
+    rows.map(|row| Ok(u32::from(cursor.seek(row)?.is_some()))).sum()
 }
 
 #[cfg(test)]

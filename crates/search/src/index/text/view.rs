@@ -1,20 +1,20 @@
 //! Reads a text index the same way whether it is in a chunk or a segment.
 
 use freshet_format::{Damaged, ReadError, Round};
-use freshet_governor::{Scratch, hold};
+use freshet_governor::{Scratch, hold, spend};
 use freshet_model::Bm25;
 
 use super::cursor::Cursor;
 use super::lengths::{Lengths, Totals};
 use super::lexicon::{Lexicon, Lexicons, Source};
 use super::list::{List, Posting};
-use super::live::count_hidden;
+use super::live::{count_hidden, count_listed, count_postings, is_worth_looking_up};
 use super::phrases::PhraseSearch;
 use super::stored::{StoredLexicon, StoredText};
 use super::tail::TailText;
 use super::writer::InvertedTerms;
-use crate::Hidden;
 use crate::blocks::Blocks;
+use crate::{Hidden, bitmap};
 
 /// One attribute's text index.
 #[derive(Clone, Copy)]
@@ -39,6 +39,23 @@ impl Terms {
     /// How many live rows hold the term at that place.
     pub fn live_count(&self, term: usize) -> u32 {
         self.lists[term].count.saturating_sub(self.hidden_counts.get(term).copied().unwrap_or(0))
+    }
+
+    /// Makes its counts those of a part that has only the live `rows` in this bitmap.
+    pub fn count_among(&mut self, rows: &[u64]) -> Result<(), Damaged> {
+        let count = bitmap::count(rows) as usize;
+        spend(count as u64 + rows.len() as u64);
+        self.totals = Totals::of(bitmap::ones(rows).map(|row| self.lengths.get(row)));
+        let others = |list: &List| {
+            spend(list.count.into());
+            let own = match is_worth_looking_up(count, list) {
+                true => count_listed(list, bitmap::ones(rows))?,
+                false => count_postings(list, |row| bitmap::contains(rows, row))?,
+            };
+            Ok(list.count.saturating_sub(own))
+        };
+        self.hidden_counts = self.lists.iter().map(others).collect::<Result<_, _>>()?;
+        Ok(())
     }
 }
 

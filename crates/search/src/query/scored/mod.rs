@@ -8,6 +8,7 @@ mod formula;
 mod leaf;
 mod maxscore;
 mod scorer;
+mod sets;
 mod sparse;
 mod terms;
 mod text_cost;
@@ -28,6 +29,7 @@ use self::formula::{Formula, TermScorer};
 use self::leaf::Leaf;
 use self::maxscore::{MaxScore, Scratch};
 pub(super) use self::scorer::DocumentScorer;
+use self::sets::Sets;
 pub(super) use self::terms::Gathering;
 use self::text_cost::SCORED_ROW_NANOS;
 pub(super) use self::text_cost::{ranking_nanos, token_test_nanos};
@@ -199,38 +201,5 @@ impl ByScore {
         }
         search(first..segments + snapshot.tail().chunks().len(), &mut best)?;
         Ok(best)
-    }
-}
-
-/// The live rows that pass a filter in each part. Segments count first, and then chunks.
-struct Sets {
-    in_segments: Vec<Vec<u64>>,
-    /// The chunks' sets end to end, where each starts, and where the last ends.
-    in_tail: Vec<u64>,
-    starts: Vec<usize>,
-}
-
-impl Sets {
-    fn new(
-        snapshot: &Snapshot,
-        filter: Option<&Prepared>,
-        selections: &[SegmentFilter],
-    ) -> Result<Self, ReadError> {
-        let mut sets = Self { in_segments: Vec::new(), in_tail: Vec::new(), starts: vec![0] };
-        for (selection, live) in selections.iter().zip(snapshot.live_segments()) {
-            sets.in_segments.push(selection.matches(live)?.to_bitmap());
-        }
-        for (_, set) in snapshot.tail().select(filter)?.by_chunk(snapshot.tail()) {
-            sets.in_tail.extend_from_slice(set);
-            sets.starts.push(sets.in_tail.len());
-        }
-        Ok(sets)
-    }
-
-    fn of(&self, part: usize) -> &[u64] {
-        match part.checked_sub(self.in_segments.len()) {
-            Some(chunk) => &self.in_tail[self.starts[chunk]..self.starts[chunk + 1]],
-            None => &self.in_segments[part],
-        }
     }
 }

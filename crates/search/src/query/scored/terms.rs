@@ -5,7 +5,10 @@ use freshet_format::{Damaged, ReadError, Reader, Round};
 use freshet_governor::{hold, spend};
 use freshet_model::Bm25;
 
+use super::sets::Sets;
+use crate::filter::SegmentFilter;
 use crate::index::text::{Cursor, Lengths, List, OutdatedText, Posting, Terms, Totals};
+use crate::predicate::Prepared;
 use crate::query::scope::Scope;
 use crate::scan::{RowScan, Window};
 use crate::segment::LiveSegment;
@@ -16,11 +19,16 @@ use crate::{Hidden, Snapshot, bitmap};
 const COPIED_LENGTH_NANOS: u64 = 10;
 
 /// What each segment holds of one query's terms, which may take several rounds to get.
-pub(in crate::query) struct Gathering(Vec<SegmentTerms>);
+pub(in crate::query) struct Gathering {
+    segments: Vec<SegmentTerms>,
+    /// The filter [among](Bm25::among) whose rows the terms are counted, with each segment's matches.
+    among: Option<Box<(Prepared, Vec<SegmentFilter>)>>,
+}
 
 impl Gathering {
     pub fn new(snapshot: &Snapshot) -> Self {
-        Self(snapshot.live_segments().iter().map(|_| SegmentTerms::Waiting).collect())
+        let segments = snapshot.live_segments().iter().map(|_| SegmentTerms::Waiting).collect();
+        Self { segments, among: None }
     }
 
     /// Goes as far as the blocks in memory allow.
@@ -31,8 +39,21 @@ impl Gathering {
         reader: &Reader,
     ) -> Result<(), ReadError> {
         let mut round = Round::default();
-        for (terms, live) in self.0.iter_mut().zip(scope.snapshot.live_segments()) {
-            round.attempt(terms.prepare(query, live, reader, &mut scope.window))?;
+        let Scope { snapshot, window, .. } = scope;
+        let (schema, segments) = (snapshot.schema(), snapshot.live_segments());
+        for (terms, live) in self.segments.iter_mut().zip(segments) {
+            round.attempt(terms.prepare(query, live, reader, window))?;
+        }
+        // A part of a corpus has been counted already.
+        if let Some(among) = query.among.as_deref().filter(|_| snapshot.corpus().is_none()) {
+            let begin = || {
+                let selections = segments.iter().map(|_| SegmentFilter::NEW).collect();
+                Box::new((Prepared::new(schema, among.clone()), selections))
+            };
+            let (filter, selections) = &mut **self.among.get_or_insert_with(begin);
+            for (selection, live) in selections.iter_mut().zip(segments) {
+                round.attempt(selection.prepare(Some(filter), schema, live, reader, window))?;
+            }
         }
         round.finish()
     }
@@ -44,13 +65,21 @@ impl Gathering {
         snapshot: &Snapshot,
         window: &mut Window,
     ) -> Result<Vec<Terms>, ReadError> {
-        let segments = self.0.into_iter().map(|terms| match terms {
+        let segments = self.segments.into_iter().map(|terms| match terms {
             SegmentTerms::Ready(terms) => Ok(terms),
             _ => unreachable!("it has been prepared"),
         });
         let chunks = snapshot.tail().chunks().iter();
         let chunks = chunks.map(|it| of_chunk(query, it).inspect(|it| count_lists(it, window)));
-        segments.chain(chunks).collect()
+        let mut parts = segments.chain(chunks).collect::<Result<Vec<_>, _>>()?;
+        if let Some((filter, selections)) = self.among.as_deref() {
+            let counted = Sets::new(snapshot, Some(filter), selections)?;
+            parts
+                .iter_mut()
+                .zip(0..)
+                .try_for_each(|(it, part)| it.count_among(counted.of(part)))?;
+        }
+        Ok(parts)
     }
 }
 

@@ -10,12 +10,15 @@ pub(super) const SCORED_ROW_NANOS: u64 = 2;
 const RANKED_ROWS_PER_NANO: u64 = 4;
 const LOOKUP_NANOS: u64 = 500;
 const ANALYSED_ROW_NANOS: u64 = 10_000;
+/// That evaluates a filter of any cost, and so should never run on an async thread.
+const COUNTING_AMONG_NANOS: u64 = 3_000_000;
 const TERMS_PER_PREFIX: usize = 16;
 
 pub(in crate::query) fn ranking_nanos(snapshot: &Snapshot, query: &Bm25) -> u64 {
     let terms = (query.terms.tokens.len() + query.terms.phrase_terms.len()) as u64;
     let with_index = |rows| terms * (LOOKUP_NANOS + rows / RANKED_ROWS_PER_NANO);
-    text_nanos(snapshot, query.attribute, &query.analysis, false, with_index)
+    let counting = if query.among.is_some() { COUNTING_AMONG_NANOS } else { 0 };
+    text_nanos(snapshot, query.attribute, &query.analysis, false, with_index) + counting
 }
 
 pub(in crate::query) fn token_test_nanos(

@@ -178,6 +178,7 @@ impl World {
             2 => Score::Product([0.0, 0.3, 7.0][self.below(3)], Box::new(self.score())),
             3 => Score::Filter(self.filter()),
             _ => Score::Bm25(Bm25 {
+                among: None,
                 attribute,
                 analysis: options.analysis(),
                 parameters: options.parameters,
@@ -301,6 +302,7 @@ fn a_text_of_more_than_65535_tokens_has_its_exact_length() {
     let (attribute, options) = (TEXTS[0], world.table.schema.attributes[0].text_options().unwrap());
     let (analysis, parameters) = (options.analysis(), options.parameters);
     let score = Score::Bm25(Bm25 {
+        among: None,
         attribute,
         analysis,
         parameters,
@@ -328,7 +330,7 @@ fn an_index_counts_no_word_for_another_reading() {
     for _ in ["in the tail", "in a segment"] {
         for token in ["sued", "secb"] {
             let terms = ScoredTerms::from_iter([(token.into(), 1)]);
-            let score = Score::Bm25(Bm25 { attribute, analysis, parameters, terms });
+            let score = Score::Bm25(Bm25 { among: None, attribute, analysis, parameters, terms });
             let found = world.table.query(&rows(None, Ranking::Score(score), 9)).into_rows();
             assert!(found.len() == 2 && found[0].distance == found[1].distance);
         }
@@ -369,8 +371,13 @@ fn the_spellings_of_final_sigmas_are_one_token_in_every_index() {
     let answers = |attribute, spell: &dyn Fn(&str) -> String| {
         let terms = Vec::from_iter(["τησ", "φωσ", "φωσ.τησ"].map(spell));
         let counted = terms.iter().map(|term| (term.clone(), 1)).collect();
-        let mut scores =
-            vec![Score::Bm25(Bm25 { attribute, analysis, parameters, terms: counted })];
+        let mut scores = vec![Score::Bm25(Bm25 {
+            among: None,
+            attribute,
+            analysis,
+            parameters,
+            terms: counted,
+        })];
         let phrase = |last| {
             let operands = vec![vec![Phrase::of_tokens(&[(1, 0), (0, 1), (last, 2)])]];
             TokenRule::Near(Proximity { operands, within: 0, ordered: true })
@@ -398,7 +405,7 @@ fn a_computed_keyword_score_is_never_judged_beside_entries_in_doubt() {
     let mut query = rows(None, Ranking::Field { field: Field::Id, descending: false }, 1);
     assert!(Widened::new(query.clone()).is_some());
     let Output::Rows { projection, .. } = &mut query.output else { unreachable!() };
-    let score = Score::Bm25(Bm25 { attribute, analysis, parameters, terms });
+    let score = Score::Bm25(Bm25 { among: None, attribute, analysis, parameters, terms });
     projection.computed.push(("score".into(), Computation::Score(score)));
     assert!(Widened::new(query).is_none());
 }
@@ -415,7 +422,13 @@ fn a_merge_builds_a_missing_index_and_then_a_query_reads_little() {
         (options.analysis(), options.parameters, ScoredTerms::from_iter([("w700".into(), 1)]));
     let query = rows(
         None,
-        Ranking::Score(Score::Bm25(Bm25 { attribute: TEXTS[0], analysis, parameters, terms })),
+        Ranking::Score(Score::Bm25(Bm25 {
+            among: None,
+            attribute: TEXTS[0],
+            analysis,
+            parameters,
+            terms,
+        })),
         1,
     );
     let run = |table: &Table| {
@@ -451,7 +464,8 @@ fn a_tie_at_the_end_of_a_cold_page_costs_no_further_round() {
     let (analysis, parameters) = (options.analysis(), options.parameters);
     let rounds = |limit| {
         let terms = ScoredTerms::from_iter([("rare".into(), 1)]);
-        let score = Score::Bm25(Bm25 { attribute: TEXTS[0], analysis, parameters, terms });
+        let score =
+            Score::Bm25(Bm25 { among: None, attribute: TEXTS[0], analysis, parameters, terms });
         world.table.query_from(Arc::default(), &rows(None, Ranking::Score(score), limit)).1.rounds
     };
     assert_eq!(rounds(2), rounds(3));
@@ -497,4 +511,35 @@ fn mutated_text_indexes_never_cause_a_panic() {
         }
     }
     assert!(detected > 2000, "only {detected} were noticed");
+}
+
+#[test]
+fn words_that_are_counted_among_some_rows_score_as_if_those_were_all() {
+    let mut returned = 0;
+    for (seed, ids) in (0..20).map(|seed| (seed, 150)).chain([(20, 14_000)]) {
+        let mut world = World::indexed(seed, ids);
+        for _ in 0..12 {
+            world.step();
+            let ((attribute, options), among) = (world.text_attribute(), world.filter());
+            let (analysis, parameters) = (options.analysis(), options.parameters);
+            let terms = world.terms(4).into_iter().map(|it| (it, 1)).collect();
+            let counted = Some(Arc::new(among.clone()));
+            let score =
+                Score::Bm25(Bm25 { attribute, analysis, parameters, terms, among: counted });
+            let (schema, mut documents) = (&world.table.schema, world.table.documents.clone());
+            let all = Model { schema, documents: &world.table.documents };
+            documents.retain(|_, document| all.passes(&among, document));
+            let scores = Model { schema, documents: &documents }.scores(&score);
+            let mut expected = Vec::from_iter(scores.into_iter().filter(|it| *it > 0.0));
+            expected.sort_by(|left, right| right.total_cmp(left));
+            let found =
+                world.table.query(&rows(Some(among), Ranking::Score(score), 10)).into_rows();
+            assert_eq!(found.len(), expected.len().min(10));
+            for (row, score) in found.iter().zip(expected) {
+                assert!((row.distance.unwrap().to_f64() - score).abs() <= 1e-6 * score, "{row:?}");
+            }
+            returned += found.len();
+        }
+    }
+    assert!(returned > 100);
 }
