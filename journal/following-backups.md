@@ -34,11 +34,44 @@ The roofline of the lag is the nodes' five seconds between notes, one poll, one 
 | 30,000; 40, markers listed in turn | 29; 37 s | 43; 72 s | **63 s** | 73 s |
 
 The second failed. The guess had been that markers are few. But each namespace that was written in the last day has a reminder among them, and after the kill no catalog was saved for over 30 s. They are now listed 32 pages at a time, which for 60,000 takes under 20 round trips in a unit test.
-On quick buckets, the first backup of the 30,000 had caught up in 85 s, and their restore took 194 s. **The drill has not been repeated at that size since the fix,** nor run to its end with 60,000.
+On quick buckets, the first backup of the 30,000 had caught up in 85 s, and their restore took 194 s.
+
+### With 60,000 namespaces
+
+These had 50 writes a second for 180 s, and a release build on four cores of a busy machine. The fix above was not enough.
+
+| | Lag before the kill: median; most | After it | The oldest lost write | The restore vouched until |
+|---|---|---|--:|--:|
+| Markers listed 32 pages at a time | 30; 36 s | 57; 101 s | **94 s** | 79 s, but for some that it named |
+| The same again, with the markers counted | 31; 38 s | 55; 99 s | **91 s** | 53 s, likewise |
+| With the three changes below | 30; 39 s | 33; 51 s | 18.5 s | 28 s |
+
+In the last, the backup alone was the new build, and a development one. The bucket is lost 90 s after the node, by when the lag has recovered. So the figure to trust is the most lag, 51 s, which bounds the loss at any other moment.
+
+The second guess had been that only the last minute's namespaces have a true marker. We counted 6,200-7,600, of which about 4,500 were left from the creation and waited for a sweep. Why their owners had left those was not traced.
+Each poll took 18 s to list them, with no catalog meanwhile, and then had them all visited at under 100 a second.
+
+- **The listing is cut from the start,** at the names that the backup knows. A round with a silent node now takes 11-12 s, where it took 24.
+- **A closed head settles a visit.** If it gives the image that the backup has, nothing is listed. Most of the 4,500 are of that kind.
+- **512 visits run at once,** and not 256. The bucket's queue allows 384 listings.
+
+The three were not run apart. Telling an open namespace's state without a listing was also weighed, but needs a second way to find the end of a log. So with thousands of namespaces open and marked, a lost node still costs about a second of lag for each hundred.
+
+## Objects that leave the archive
+
+It trusts its listings of the archive, and so did not notice a deleted object for up to a day.
+
+| Option | Verdict |
+|---|---|
+| List the folder at each visit | It never comes to an idle namespace, and a busy one's folder has many pages |
+| Compare one whole listing with the last | Every namespace that has changed between them would be visited again |
+| **Hold a whole listing against the latest images** | Chosen. Every ten minutes, beside the visits. The first audit reads each image, and later ones only the new ones |
+
+An audit of 60,000 small namespaces is a few hundred listings, by arithmetic. The drill ends before the first.
 
 ## What is left
 
-- A visit lists three times, so on a store with slow listings it manages about 60 namespaces a second.
+- A visit to a namespace that has changed lists up to three times, so with slow listings it manages about 120 a second.
 - Every log entry is copied by itself, with two PUTs. At thousands of entries a second, that costs as much as the cluster's own writes.
 - It holds the lock, so erasing means stopping it.
 - The chart's pod has not run on Kubernetes.

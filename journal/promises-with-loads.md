@@ -24,11 +24,11 @@ deleted just as its customer's key was revoked, once for only 12 s. Keyed change
 
 **2. `changed_since` is slow after the loss of a node.** With 87 namespaces at most, a poll of one page took 1.5-4 s at first. After
 the loss of every node, each page took 5-8 s, so a poll in pages of 30 took 20-50 s. By reading, each page reads the notes,
-lists the markers and reads the notes again. The manual promises no time.
+lists the markers and reads the notes again. The manual promises no time. [Later pages now take fewer listings](whats-new.md#after-a-lost-node).
 
 **3. A following backup can fail on a sound namespace.** Three times it said `NOT BACKED UP` of a busy one, with `the object is
 missing` for a log entry. The nodes had `--grace 2s`, so it probably raced collection. Later backups had those namespaces.
-Under faults, its lag was 12-97 s.
+Under faults, its lag was 12-97 s. [The false report was fixed](bugs/following_reports_a_race.md).
 
 **4. Purges are slow under faults.** Of 66 on request, 21 were not done in 200 s, which the judge allows. Two were still
 running about 90 s after the last fault. That was not traced. In the last three mixed runs, none was left at the end.

@@ -66,6 +66,27 @@ With 120,000 rows of 128 dimensions and five attributes, in three alternating ru
 
 So it is 2% of the bytes, and its CPU is lost in noise of about 15%. The headline itself was not run.
 
+With a development build and a bucket that has no delay, a poll for 10 new rows took a median of 0.39 ms among 2,000 rows, and 0.77 ms among 200,000. `changed_since` took 2.6 and 3.1 ms there, with one and two namespaces.
+
+## After a lost node
+
+A page took [5-8 s](promises-with-loads.md#finds). It listed and read the notes, found a silent node, listed the markers, and then listed and read the notes again. A listing takes 1-2 s, and the markers must come before the notes.
+
+| Option | Verdict |
+|---|---|
+| Always list the markers first | Every poll would pay for all the reminders |
+| Store a closing note for the silent node | It would serve every reader, but polls would write |
+| Later pages reuse the first one's answer | The cursor is only a name, and does not say which first page it follows |
+| **Each reader remembers the latest silence** | Chosen |
+
+A reader that knows of a silence begins with the markers. Once it has listed them after the silent node's 30 s, that list stays true, and it lists them no more. The poll that finds the silence reads again only each process's last note.
+It also remembers where to cut the listing of the markers. These are counts from unit tests, and the time on real processes was not measured again.
+
+| One after another | Before | The first poll | Others in the first 40 s | Later ones |
+|---|--:|--:|--:|--:|
+| Listings | 3 | 3 | 2 | 1 |
+| Reads, for nine notes | 18 | 10 | 9 | 9 |
+
 ## What the tests found
 
 - The poller's first seed found [a race in the list call](bugs/listing_misses_name_being_deleted.md), which erasure uses too.
@@ -76,7 +97,7 @@ So it is 2% of the bytes, and its CPU is lost in noise of about 15%. The headlin
 
 ## What is left
 
-- After a node is lost, a poll lists the reminders too, so its cost then follows the namespaces that were written in the last day.
+- For 40 s after a node is lost, a poll lists the reminders too, so its cost then follows the namespaces that were written in the last day.
 - A poll reads the notes of every tenant, and each page reads them again.
 - A note that the bucket loses is not noticed. A following backup's daily visit bounds the harm there.
 - On a folder there is no second clock. If the machine's goes back by more than eight seconds, and is forward again by the next poll, that can miss a change.

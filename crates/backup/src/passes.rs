@@ -16,7 +16,7 @@ pub(crate) const CONCURRENT_NAMESPACES: usize = 256;
 /// Objects of one namespace that move at once.
 pub(crate) const CONCURRENT_OBJECTS: usize = 128;
 
-const MAX_PASSES: u32 = 32;
+pub(crate) const MAX_PASSES: u32 = 32;
 /// So many passes in a row that get nothing done end the work.
 const MAX_IDLE_PASSES: u32 = 5;
 const PAUSE: Duration = Duration::from_secs(1);
@@ -68,11 +68,16 @@ pub(crate) async fn run<'a, Item, T, Work: Future<Output = Result<T, Error>>>(
     results
 }
 
-/// Whether another try may end otherwise. A missing object may only have been collected, unless it is missed twice.
+/// Whether another try may end otherwise.
 fn may_pass<T>(result: &Result<T, Error>, previous: &Result<T, Error>) -> bool {
     match result {
         Err(Error::Unavailable(_)) => true,
-        Err(damage @ Error::Damaged(_)) => previous.as_ref().err() != Some(damage),
-        _ => false,
+        Err(error) => may_be_collected(error, previous.as_ref().err()),
+        Ok(_) => false,
     }
+}
+
+/// A missing object may only have been collected, unless it is missed twice.
+pub(crate) fn may_be_collected(error: &Error, previous: Option<&Error>) -> bool {
+    matches!(error, Error::Damaged(_)) && previous != Some(error)
 }

@@ -8,7 +8,7 @@ use freshet_cluster::{Cluster, FORMAT_8};
 use freshet_governor::{Governor, Pool};
 use freshet_host::{Host, Instant};
 use freshet_model::{Error, Name};
-use freshet_storage::changes::ChangeLog;
+use freshet_storage::changes::{self, ChangeLog};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::receipts::bundles::Bundles;
 use freshet_storage::retention::kept_versions::{self, VersionWatch};
@@ -59,6 +59,8 @@ pub struct Context {
     pub keys: CustomerKeys,
     /// The names that this node has changed lately.
     pub changes: ChangeLog,
+    /// Finds those that any node has.
+    pub change_reader: changes::Reader,
     /// The segments that queries are still reading.
     pub(crate) holds: Holds,
     pub(crate) spreads: Spreads,
@@ -102,6 +104,7 @@ impl Context {
         Self {
             process_id,
             changes: ChangeLog::new(host.clone(), bucket.clone(), process_id),
+            change_reader: changes::Reader::default(),
             started: host.now(),
             put_budget: PutBudget::new(settings.log_put_budget),
             // Each audit of the cache notes again what is still there.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshet_cluster::{FORMAT_8, Incarnation, Role};
 use freshet_model::{Error, Name, NamePage, refuse};
 use freshet_namespace::Context;
-use freshet_storage::changes::{self, Changed, Unstored, Witnesses};
+use freshet_storage::changes::{Changed, Unstored, Witnesses};
 use freshet_storage::list::{self, Wanted};
 use futures::future::join_all;
 
@@ -38,7 +38,8 @@ pub(crate) async fn list(
             && (wanted.filter)(name)
     };
     let (witnesses, reads) = (Witnesses::Asked { asked_at, answers }, bucket.sparing());
-    let Changed { changes, until } = changes::since(&reads, since, witnesses, &is_wanted).await?;
+    let Changed { changes, until } =
+        context.change_reader.since(&reads, since, witnesses, &is_wanted).await?;
     let Some(changes) = changes else {
         return Ok((list::list(host, bucket, wanted, after, limit).await?, until));
     };

@@ -28,7 +28,7 @@ pub enum Event<'a> {
         /// How many could not be backed up when they were last tried.
         failing: usize,
     },
-    /// A namespace could not be backed up, twice in a row. It will be tried again.
+    /// A namespace could not be backed up, and not only by bad luck. It will be tried again.
     Failed(&'a Name, &'a Error),
     /// Something else has failed, and will be tried again.
     Trouble(&'a Error),

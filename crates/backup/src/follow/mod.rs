@@ -7,8 +7,10 @@
 //! It keeps the archive's lock, and so can keep in memory what an ordinary backup reads afresh. If a change to the
 //! archive may have failed, it takes the lock anew, which settles that as it would for another command.
 //!
-//! A slow or failing namespace holds up no other. All are also visited once a day, in case a note was lost.
+//! A slow or failing namespace holds up no other. All are also visited once a day, in case a note was lost, and the
+//! archive is [audited](audit) every ten minutes, in case an object was.
 
+mod audit;
 mod follower;
 mod round;
 mod visits;
@@ -19,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_model::{Error, refuse};
-use freshet_storage::changes::CLOCK_MARGIN_MS;
+use freshet_storage::changes::{CLOCK_MARGIN_MS, Reader};
 use freshet_storage::features::FORMAT_8;
 
 pub use self::follower::{Event, Follower};
@@ -29,7 +31,6 @@ use crate::catalog::Followed;
 use crate::inventory;
 use crate::lock::{Lock, locked};
 use crate::prune::take_over;
-use crate::rekeying::TriedKeys;
 use crate::succession::{check_is_marked, is_original};
 use crate::take::{Options, read_known_roster, take};
 
@@ -89,8 +90,8 @@ impl Follower<'_> {
         };
         let is_ours = latest.source == self.source.location();
         let start = latest.followed.as_ref().filter(|_| is_ours).unwrap_or(start).clone();
-        let visitor =
-            Visitor { follower: self, lock, inherited, is_original, keys: TriedKeys::default() };
+        let (keys, reader) = (Default::default(), Reader::expecting(latest.namespaces.keys()));
+        let visitor = Visitor { follower: self, lock, inherited, is_original, keys, reader };
         Rounds::new(&visitor, history, start, prunes_from).run().await
     }
 }

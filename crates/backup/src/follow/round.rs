@@ -1,4 +1,4 @@
-//! The rounds of a following backup. Visits and pruning go on beside every step.
+//! The rounds of a following backup. Visits, pruning and audits go on beside every step.
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -14,6 +14,7 @@ use freshet_storage::paths::HEADS;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
 
+use super::audit::{Audited, Needs, audit};
 use super::follower::{Event, Follower};
 use super::visits::{Visitor, Visits};
 use crate::catalog::{Catalog, Followed, Selection};
@@ -34,6 +35,8 @@ const INTERIM_LIFE_MS: i64 = 600_000;
 /// A step of the daily visit to every namespace, and a pass of pruning, come this often.
 const CHORE_INTERVAL: Duration = Duration::from_secs(60);
 const CHORES_A_DAY: usize = 24 * 60;
+/// From the end of one audit to the start of the next.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(600);
 /// No visit to these can begin while they are pruned.
 const PRUNED_AT_ONCE: usize = 128;
 
@@ -55,6 +58,9 @@ pub(super) struct Rounds<'a> {
     unpruned: BTreeSet<Name>,
     pruning: Option<BoxFuture<'a, Pruning>>,
     pruning_error: Option<Error>,
+    /// What the last audit has learnt and when the next is due, unless that is under way.
+    audited: Option<(Needs, Instant)>,
+    audit: Option<BoxFuture<'a, Result<Audited, Error>>>,
 }
 
 impl<'a> Rounds<'a> {
@@ -78,6 +84,8 @@ impl<'a> Rounds<'a> {
             unpruned: BTreeSet::new(),
             pruning: None,
             pruning_error: None,
+            audited: Some((Needs::new(), host.now() + AUDIT_INTERVAL)),
+            audit: None,
         }
     }
 
@@ -97,6 +105,10 @@ impl<'a> Rounds<'a> {
                     }
                     self.save().await?;
                     self.begin_pruning();
+                    if let Some((needs, _)) = self.audited.take_if(|it| it.1 <= host.now()) {
+                        let lines = self.history.latest.namespaces.clone();
+                        self.audit = Some(audit(visitor, lines, needs).boxed());
+                    }
                 }
             }
             self.beside(host.sleep_until(began + INTERVAL)).await;
@@ -106,11 +118,12 @@ impl<'a> Rounds<'a> {
         }
     }
 
-    /// Waits for a visit or the pruning to end. It may be dropped at any time.
+    /// Waits for a visit, the pruning or the audit to end. It may be dropped at any time.
     async fn step(&mut self) {
         let pruning = tokio::select! {
             biased;
             Some(pruning) = OptionFuture::from(self.pruning.as_mut()) => pruning,
+            Some(audited) = OptionFuture::from(self.audit.as_mut()) => return self.end_audit(audited),
             () = self.visits.advance() => return,
         };
         self.pruning = None;
@@ -120,6 +133,22 @@ impl<'a> Rounds<'a> {
             }
             Err(error) => self.pruning_error = Some(error),
         }
+    }
+
+    /// Has whatever the archive has lost copied again.
+    fn end_audit(&mut self, audited: Result<Audited, Error>) {
+        let Follower { archive, report, .. } = self.visitor.follower;
+        let Audited { needs, broken } =
+            audited.inspect_err(|error| report(Event::Trouble(error))).unwrap_or_default();
+        (self.audit, self.audited) = (None, Some((needs, archive.host.now() + AUDIT_INTERVAL)));
+        // One that has been replaced meanwhile may have been pruned.
+        let is_latest =
+            |name: &Name, image| self.visits.lines.get(name).is_some_and(|it| it.image == image);
+        broken
+            .iter()
+            .filter(|it| is_latest(&it.0, it.1))
+            .for_each(|it| report(Event::Trouble(&it.2)));
+        self.visits.add_doubted(broken.into_iter().map(|it| it.0).collect(), self.until);
     }
 
     async fn beside<T>(&mut self, work: impl Future<Output = T>) -> T {
@@ -134,11 +163,12 @@ impl<'a> Rounds<'a> {
     }
 
     async fn find_changes(&mut self) -> Result<(), Error> {
-        let (&Follower { source, archive, .. }, since) = (self.visitor.follower, self.until);
+        let (Visitor { follower, reader, .. }, since) = (self.visitor, self.until);
+        let Follower { source, archive, .. } = **follower;
         let poll = async {
             // A bucket that has been emptied must not pass for one in which nothing changes.
             read_known_roster(source).await?;
-            changes::since(source, since, Witnesses::None, &|_| true).await
+            reader.since(source, since, Witnesses::None, &|_| true).await
         };
         let Changed { changes, until } = self.beside(poll).await?;
         let names = match &changes {
@@ -172,8 +202,7 @@ impl<'a> Rounds<'a> {
             names.last().filter(|it| listed.len() == count && Some(*it) > after.as_ref()).cloned();
         let range = (after.map_or(Unbounded, Excluded), last.clone().map_or(Unbounded, Included));
         names.extend(self.visits.lines.range(range).map(|(name, _)| name.clone()));
-        self.visits.folders.retain(|name, _| !names.contains(name));
-        self.visits.add(names.clone(), self.until);
+        self.visits.add_doubted(names.clone(), self.until);
         self.unpruned.extend(names);
         self.scan.0 = last;
         Ok(())

@@ -4,26 +4,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::Instant;
+use freshet_host::{Backoff, Instant};
 use freshet_model::{Error, Name};
+use freshet_storage::changes::Reader;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::follower::{Event, Follower};
+use crate::capture::read_head;
 use crate::catalog::{Catalog, Line};
+use crate::image::Image;
 use crate::inventory::{Folder, Inventory};
 use crate::lock::Lock;
-use crate::passes::CONCURRENT_NAMESPACES;
-use crate::rekeying::{TriedKeys, UnmatchedKeys};
+use crate::passes::{MAX_PASSES, may_be_collected};
+use crate::rekeying::{TriedKeys, UnmatchedKeys, rekey};
 use crate::removal::Inherited;
 use crate::succession::Succession;
 use crate::take::Backup;
 
-/// Each failure in a row doubles the pause before the next visit, up to a minute. The first needs none, since an
-/// object may only have been collected.
-const MAX_PAUSE: Duration = Duration::from_secs(60);
+/// Enough to keep as many listings under way as a bucket's queue allows, since a visit mostly waits for those.
+const CONCURRENT_VISITS: usize = 512;
+/// Between the visits to a namespace that keeps failing.
+const PAUSES: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(60));
 
 /// What all visits under one lock share.
 pub(super) struct Visitor<'a> {
@@ -32,6 +36,7 @@ pub(super) struct Visitor<'a> {
     pub inherited: Inherited,
     pub is_original: bool,
     pub keys: TriedKeys,
+    pub reader: Reader,
 }
 
 struct Visited {
@@ -48,10 +53,32 @@ impl Visitor<'_> {
         Folder::list_without(&self.lock.archive.bucket, name, &self.inherited.doomed).await
     }
 
-    /// The `previous` catalog has only this name.
-    async fn visit(&self, name: Name, previous: Catalog, folder: Option<Folder>) -> Visited {
+    /// Its line, if a closed head shows by itself that this still holds. That takes no listing, and is true of most
+    /// of the namespaces that are visited only because a node fell silent while they had a marker.
+    async fn unchanged_line(&self, name: &Name, succession: &Succession<'_>) -> Option<Line> {
+        let line = succession.previous.namespaces.get(name)?;
+        let head = read_head(self.follower.source, name).await.ok()??.head;
+        let contents = head.contents.clone().filter(|_| !head.has_open_log())?;
+        let mut image = Image::new(name, &head, contents, &[]);
+        image.stored_under = rekey(self.follower.rekeys, &image.stored_under);
+        let holds = image.encode().0 == line.image && succession.is_same_cluster(name, &head, true);
+        holds.then_some(Line { carried_from: None, ..*line })
+    }
+
+    /// The `previous` catalog has only this name. If it `is_doubted`, nothing is taken on trust.
+    async fn visit(
+        &self,
+        name: Name,
+        previous: Catalog,
+        folder: Option<Folder>,
+        is_doubted: bool,
+    ) -> Visited {
         let Follower { source, archive, transfers, rekeys, .. } = *self.follower;
-        let listed = match folder {
+        let succession = Succession { archive, previous: &previous, is_original: self.is_original };
+        if !is_doubted && let Some(line) = self.unchanged_line(&name, &succession).await {
+            return Visited { name, line: Ok(Some(line)), folder, may_expire: true };
+        }
+        let listed = match folder.filter(|_| !is_doubted) {
             Some(folder) => Ok(folder),
             None => self.list(&name).await,
         };
@@ -64,7 +91,7 @@ impl Visitor<'_> {
         let backup = Backup {
             source,
             lock: &self.lock,
-            succession: Succession { archive, previous: &previous, is_original: self.is_original },
+            succession,
             transfers,
             rekeys,
             unmatched: &Mutex::new(UnmatchedKeys::of(&[])),
@@ -86,8 +113,12 @@ impl Visitor<'_> {
 }
 
 struct Failure {
+    error: Error,
+    /// In a row.
     count: u32,
-    retry_at: Instant,
+    pauses: Backoff,
+    /// `None` while it may be only bad luck. It is then tried again at once, and not reported.
+    retry_at: Option<Instant>,
     may_expire: bool,
 }
 
@@ -110,12 +141,15 @@ pub(super) struct Visits<'a> {
     pub withheld: BTreeSet<Name>,
     /// The folders that have been listed, with what has been added since.
     pub folders: Inventory,
+    /// Those whose next visit is to check everything, as it does after a failure.
+    doubted: BTreeSet<Name>,
 }
 
 impl<'a> Visits<'a> {
     pub fn new(visitor: &'a Visitor<'a>, latest: &Catalog, waiting: BTreeMap<Name, i64>) -> Self {
         let (lines, last_time) = (latest.namespaces.clone(), latest.time);
         let (changed, begun, ready, running, failures, withheld, folders) = Default::default();
+        let doubted = waiting.keys().cloned().collect();
         Self {
             visitor,
             lines,
@@ -128,6 +162,7 @@ impl<'a> Visits<'a> {
             failures,
             withheld,
             folders,
+            doubted,
         }
     }
 
@@ -138,6 +173,12 @@ impl<'a> Visits<'a> {
         }
     }
 
+    /// The same, and without trusting what is known of their folders, even to a visit that is under way.
+    pub fn add_doubted(&mut self, names: BTreeSet<Name>, since: i64) {
+        self.doubted.extend(names.iter().cloned());
+        self.add(names, since);
+    }
+
     fn wait(&mut self, name: Name, since: i64) {
         let time = self.waiting.entry(name).or_insert(since);
         *time = since.min(*time);
@@ -146,7 +187,8 @@ impl<'a> Visits<'a> {
     /// Lets all that are waiting begin in their turn, unless they have just failed.
     pub fn release(&mut self) {
         let now = self.visitor.lock.archive.host.now();
-        let is_due = |name: &Name| self.failures.get(name).is_none_or(|it| it.retry_at <= now);
+        let is_due =
+            |name: &Name| self.failures.get(name).is_none_or(|it| it.retry_at <= Some(now));
         let mut due = Vec::from_iter(self.waiting.iter().filter(|(name, _)| is_due(name)));
         due.sort_by_key(|(_, since)| std::cmp::Reverse(**since));
         self.ready = due.into_iter().map(|(name, _)| name.clone()).collect();
@@ -154,7 +196,7 @@ impl<'a> Visits<'a> {
     }
 
     fn begin_more(&mut self) {
-        while self.running.len() < CONCURRENT_NAMESPACES
+        while self.running.len() < CONCURRENT_VISITS
             && let Some(name) = self.ready.pop()
         {
             if self.is_running(&name) || self.withheld.contains(&name) {
@@ -165,8 +207,9 @@ impl<'a> Visits<'a> {
             let namespaces =
                 self.lines.get(&name).map(|it| (name.clone(), *it)).into_iter().collect();
             let previous = Catalog { time: self.last_time, namespaces, ..Catalog::default() };
+            let is_doubted = self.doubted.remove(&name) || self.failures.contains_key(&name);
             let folder = self.folders.remove(&name);
-            self.running.push(self.visitor.visit(name, previous, folder).boxed());
+            self.running.push(self.visitor.visit(name, previous, folder, is_doubted).boxed());
         }
     }
 
@@ -192,21 +235,27 @@ impl<'a> Visits<'a> {
                     self.changed.insert(name);
                 }
             }
-            Err(error) => self.note_failure(name, since, &error, may_expire),
+            Err(error) => self.note_failure(name, since, error, may_expire),
         }
         self.begin_more();
     }
 
-    fn note_failure(&mut self, name: Name, since: i64, error: &Error, may_expire: bool) {
-        let count = self.failures.get(&name).map_or(1, |it| it.count.saturating_add(1));
-        let pause = Duration::from_secs((1 << count.min(8)) - 2).min(MAX_PAUSE);
-        let retry_at = self.visitor.lock.archive.host.now() + pause;
-        if count == 1 {
+    fn note_failure(&mut self, name: Name, since: i64, error: Error, may_expire: bool) {
+        let previous = self.failures.remove(&name);
+        let (count, mut pauses) = previous
+            .as_ref()
+            .map_or((1, PAUSES), |it| (it.count.saturating_add(1), it.pauses.clone()));
+        // A busy namespace can lose the race with collection many times, each time for another object.
+        let is_luck = previous
+            .is_none_or(|it| count <= MAX_PASSES && may_be_collected(&error, Some(&it.error)));
+        let retry_at =
+            (!is_luck).then(|| self.visitor.lock.archive.host.now() + pauses.next_pause());
+        if is_luck {
             self.ready.push(name.clone());
         } else {
-            (self.visitor.follower.report)(Event::Failed(&name, error));
+            (self.visitor.follower.report)(Event::Failed(&name, &error));
         }
-        self.failures.insert(name.clone(), Failure { count, retry_at, may_expire });
+        self.failures.insert(name.clone(), Failure { error, count, pauses, retry_at, may_expire });
         self.wait(name, since);
     }
 
@@ -218,9 +267,9 @@ impl<'a> Visits<'a> {
         self.running.is_empty()
     }
 
-    /// How many have failed twice or more in a row.
+    /// How many have been reported for their last failure.
     pub fn failing(&self) -> usize {
-        self.failures.values().filter(|it| it.count > 1).count()
+        self.failures.values().filter(|it| it.retry_at.is_some()).count()
     }
 
     /// Those whose lines may lack writes, each with the time from which.

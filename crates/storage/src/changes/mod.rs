@@ -3,7 +3,7 @@
 //! Each node [keeps](ChangeLog) the names that it changes in memory, and stores them every few seconds in a *change
 //! note*. So no write has a request of its own. What a node has not stored yet is found in one of two ways:
 //!
-//! - A [reader](since) asks the node, or stops at the time up to which its note goes.
+//! - A [`Reader`] asks the node, or stops at the time up to which its note goes.
 //! - The node may be dead. So while it may have such names, its note is *open*, and it acknowledges nothing without a
 //!   recent open note. A reader that finds one from a silent node takes every namespace that has a
 //!   [marker](crate::retention::marker). Every change has one, which stays until its name is in a note.
@@ -24,7 +24,7 @@ use freshet_model::{Error, Name};
 use serde::{Deserialize, Serialize};
 
 pub use self::log::{ChangeLog, Unstored};
-pub use self::reading::{Change, Changed, Witnesses, since};
+pub use self::reading::{Change, Changed, Reader, Witnesses};
 use crate::errors::unreachable;
 use crate::list::{PAGE_KEYS, list_between};
 use crate::paths::CHANGES;

@@ -1,6 +1,7 @@
 //! Reading the change notes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use freshet_bucket::{Bucket, Listed};
 use freshet_format::envelope;
@@ -17,7 +18,9 @@ use crate::paths::{CHANGES, MARKERS, Marker};
 const MAX_NOTES: usize = 2048;
 const CONCURRENT_READS: usize = 64;
 /// Every namespace that was written in the last day may have a reminder among them.
-const ALL_MARKERS: Walk = Walk { folder: MARKERS, width: 32, keeps_namespaces_whole: false };
+const ALL_MARKERS: Walk = Walk { folder: MARKERS, width: 128, keeps_namespaces_whole: false };
+/// That listing is cut at every so many names, so that most parts take one page.
+const NAMES_PER_CUT: usize = PAGE_KEYS / 2;
 /// A node whose open note is older than this is not waited for.
 const PATIENCE_MS: i64 = 15_000;
 
@@ -43,7 +46,7 @@ pub struct Change {
     process: u64,
 }
 
-/// The answer of [`since`].
+/// The answer of [`Reader::since`].
 #[derive(Debug)]
 pub struct Changed {
     /// `None` if any namespace may have changed.
@@ -54,44 +57,108 @@ pub struct Changed {
 
 type Wanted<'a> = &'a (dyn Fn(&Name) -> bool + Sync);
 
-/// The `wanted` namespaces that have changed at or after `time`, and perhaps some others.
-pub async fn since(
-    bucket: &Bucket,
-    time: i64,
-    witnesses: Witnesses,
-    wanted: Wanted<'_>,
-) -> Result<Changed, Error> {
-    let (began, answers, is_patient) = match witnesses {
-        Witnesses::Asked { asked_at, answers } => (asked_at, answers, false),
-        Witnesses::None => (bucket.time_of_day(), Vec::new(), true),
-    };
-    let anything = Changed { changes: None, until: began - CLOCK_MARGIN_MS };
-    // A time in the future may be from a clock that has since been put right.
-    if !(began - KEPT_MS..=began + CLOCK_MARGIN_MS).contains(&time) {
-        return Ok(anything);
+/// Reads the notes. It remembers the latest silence of a node, so that only one poll has to find that out.
+#[derive(Default)]
+pub struct Reader {
+    silence: Mutex<Silence>,
+    /// Where to cut the next listing of the markers.
+    cuts: Mutex<Vec<Name>>,
+}
+
+#[derive(Clone, Default)]
+struct Silence {
+    /// The node can have acknowledged changes up to this time.
+    until: i64,
+    /// The names that had a marker after then. With the notes, those account for all that it did.
+    marked: Option<Arc<[Name]>>,
+}
+
+impl Reader {
+    /// One that knows most of the `names` that there are, in order, and so is quick even at its first silence.
+    pub fn expecting<'a>(names: impl Iterator<Item = &'a Name>) -> Self {
+        let cuts = Mutex::new(names.step_by(NAMES_PER_CUT).skip(1).cloned().collect());
+        Self { cuts, ..Self::default() }
     }
-    let mut reading =
-        Reading { bucket, time, wanted, changes: BTreeSet::new(), last: BTreeMap::new() };
-    if futures::try_join!(were_kept_by(bucket, time), reading.read_notes())? != (true, true) {
-        return Ok(anything);
-    }
-    for Unstored { process, names } in answers {
-        reading.last.remove(&process);
-        reading.add(process, names);
-    }
-    let open = reading.last.values().filter(|(_, is_open)| *is_open).map(|(through, _)| *through);
-    let (awaited, silent): (Vec<_>, Vec<_>) = open
-        .filter(|through| time <= through + COVER_MS)
-        .partition(|through| is_patient && began - PATIENCE_MS < *through);
-    if !silent.is_empty() {
-        reading.read_markers(began).await?;
-        // A marker that had gone by then has its name in a note.
-        if !reading.read_notes().await? {
+
+    /// The `wanted` namespaces that have changed at or after `time`, and perhaps some others.
+    pub async fn since(
+        &self,
+        bucket: &Bucket,
+        time: i64,
+        witnesses: Witnesses,
+        wanted: Wanted<'_>,
+    ) -> Result<Changed, Error> {
+        let (began, answers, is_patient) = match witnesses {
+            Witnesses::Asked { asked_at, answers } => (asked_at, answers, false),
+            Witnesses::None => (bucket.time_of_day(), Vec::new(), true),
+        };
+        let anything = Changed { changes: None, until: began - CLOCK_MARGIN_MS };
+        // A time in the future may be from a clock that has since been put right.
+        if !(began - KEPT_MS..=began + CLOCK_MARGIN_MS).contains(&time) {
             return Ok(anything);
         }
+        // The markers come before the notes, since one that has gone by then has its name in a note.
+        let known = self.silence.lock().clone();
+        let (mut marked, accounted_until) = match known {
+            Silence { until, marked: None } if time <= until => {
+                (self.list_markers(bucket).await?, i64::MAX)
+            }
+            Silence { until, marked: Some(marked) } => (marked, until),
+            Silence { marked: None, .. } => (Arc::default(), i64::MIN),
+        };
+        let (changes, last, read) = Default::default();
+        let mut reading = Reading { bucket, time, wanted, changes, last, read };
+        if futures::try_join!(were_kept_by(bucket, time), reading.read_notes())? != (true, true) {
+            return Ok(anything);
+        }
+        let (awaited, silent): (Vec<_>, Vec<_>) = reading
+            .open_notes(&answers)
+            .partition(|through| is_patient && began - PATIENCE_MS < *through);
+        if let Some(until) = silent.into_iter().max().map(|through| through + COVER_MS) {
+            self.note_silence(until);
+            if accounted_until < until {
+                marked = self.list_markers(bucket).await?;
+                if !reading.read_notes().await? {
+                    return Ok(anything);
+                }
+            }
+            reading.add(0, marked.iter().map(|name| (name.clone(), began.max(time))));
+        }
+        answers.into_iter().for_each(|Unstored { process, names }| reading.add(process, names));
+        let until = awaited.into_iter().fold(began, i64::min) - CLOCK_MARGIN_MS;
+        Ok(Changed { changes: Some(reading.changes), until })
     }
-    let until = awaited.into_iter().fold(began, i64::min) - CLOCK_MARGIN_MS;
-    Ok(Changed { changes: Some(reading.changes), until })
+
+    fn note_silence(&self, until: i64) {
+        let mut known = self.silence.lock();
+        if known.until < until {
+            *known = Silence { until, marked: None };
+        }
+    }
+
+    /// The namespaces that have one. A reminder shows no change.
+    async fn list_markers(&self, bucket: &Bucket) -> Result<Arc<[Name]>, Error> {
+        let (began, until) = (bucket.time_of_day(), self.silence.lock().until);
+        let (cuts, names, seen) =
+            (self.cuts.lock().clone(), Mutex::new(Vec::new()), Mutex::new(BTreeSet::new()));
+        let list = |after: Option<String>| async move {
+            bucket.list(MARKERS, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)
+        };
+        let add = |page: Vec<Listed>| {
+            let markers = page.iter().filter_map(|it| Marker::parse(&it.key));
+            names.lock().extend(markers.filter(|(_, it)| it.due.is_none()).map(|(name, _)| name));
+            let sample = page.iter().step_by(NAMES_PER_CUT);
+            seen.lock().extend(sample.filter_map(|it| ALL_MARKERS.name_of(&it.key)));
+            std::future::ready(Ok(()))
+        };
+        ALL_MARKERS.run_cut(&cuts, list, add).await?;
+        *self.cuts.lock() = seen.into_inner().into_iter().skip(1).collect();
+        let (names, mut known) = (Arc::<[Name]>::from(names.into_inner()), self.silence.lock());
+        if known.until == until && until + CLOCK_MARGIN_MS < began {
+            known.marked = Some(names.clone());
+        }
+        Ok(names)
+    }
 }
 
 /// Whether nodes had begun to store notes by that `time`.
@@ -109,12 +176,27 @@ struct Reading<'a> {
     changes: BTreeSet<Change>,
     /// For each process, how far its last note goes, and whether that is open.
     last: BTreeMap<u64, (i64, bool)>,
+    /// The key of each note that has been read, with its process and how far it went.
+    read: BTreeMap<String, (u64, i64)>,
 }
 
 impl Reading<'_> {
-    fn add(&mut self, process: u64, names: Vec<(Name, i64)>) {
+    fn add(&mut self, process: u64, names: impl IntoIterator<Item = (Name, i64)>) {
         let names = names.into_iter().filter(|(name, at)| *at >= self.time && (self.wanted)(name));
         self.changes.extend(names.map(|(name, time)| Change { name, time, process }));
+    }
+
+    /// How far those go that may hide a change, of the processes that are not among the `answers`.
+    fn open_notes(&self, answers: &[Unstored]) -> impl Iterator<Item = i64> {
+        self.last.iter().filter_map(|(process, &(through, is_open))| {
+            let may_hide = is_open && self.time <= through + COVER_MS;
+            (may_hide && answers.iter().all(|it| it.process != *process)).then_some(through)
+        })
+    }
+
+    /// Whether the note was read after its process had begun another, and so can have gained nothing.
+    fn is_final(&self, key: &str) -> bool {
+        self.read.get(key).is_some_and(|(process, through)| *through < self.last[process].0)
     }
 
     /// False if there are too many, or one is lost or damaged.
@@ -125,36 +207,21 @@ impl Reading<'_> {
         if listed.len() > MAX_NOTES {
             return Ok(false);
         }
-        let keys = Vec::from_iter(
-            listed.into_iter().map(|it| it.key).filter(|it| parse_key(it).is_some()),
-        );
-        let read = |key: String| async move { bucket.get(&key).await.map_err(unreachable) };
+        let keys = listed.into_iter().map(|it| it.key);
+        let keys = Vec::from_iter(keys.filter(|it| parse_key(it).is_some() && !self.is_final(it)));
+        let read = |key: String| async move {
+            bucket.get(&key).await.map(|it| (key, it)).map_err(unreachable)
+        };
         let mut objects = stream::iter(keys).map(read).buffered(CONCURRENT_READS);
-        while let Some(object) = objects.try_next().await? {
+        while let Some((key, object)) = objects.try_next().await? {
             let Some(Ok(note)) = object.map(|it| envelope::decode::<Note>(&it.body)) else {
                 return Ok(false);
             };
             let last = self.last.entry(note.process).or_default();
             *last = (note.through, note.is_open).max(*last);
+            self.read.insert(key, (note.process, note.through));
             self.add(note.process, note.names);
         }
         Ok(true)
-    }
-
-    /// Takes each namespace that has a marker to have changed `now`. A reminder shows no change.
-    async fn read_markers(&mut self, now: i64) -> Result<(), Error> {
-        let (bucket, time, names) = (self.bucket, now.max(self.time), Mutex::new(Vec::new()));
-        let list = |after: Option<String>| async move {
-            bucket.list(MARKERS, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)
-        };
-        let add = |page: Vec<Listed>| {
-            let markers = page.iter().filter_map(|it| Marker::parse(&it.key));
-            let changed = markers.filter(|(_, marker)| marker.due.is_none());
-            names.lock().extend(changed.map(|(name, _)| (name, time)));
-            std::future::ready(Ok(()))
-        };
-        ALL_MARKERS.run(list, add).await?;
-        self.add(0, names.into_inner());
-        Ok(())
     }
 }

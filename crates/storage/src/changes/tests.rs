@@ -15,7 +15,8 @@ fn name(text: &str) -> Name {
 
 /// `None` if it is any.
 async fn changed(bucket: &Bucket, time: i64, witnesses: Witnesses) -> (Option<String>, i64) {
-    let Changed { changes, until } = since(bucket, time, witnesses, &|_| true).await.unwrap();
+    let Changed { changes, until } =
+        Reader::default().since(bucket, time, witnesses, &|_| true).await.unwrap();
     let mut names = changes.map(|all| Vec::from_iter(all.iter().map(|it| it.name.to_string())));
     names.iter_mut().for_each(Vec::dedup);
     (names.map(|it| it.join(" ")), until)
@@ -120,4 +121,71 @@ async fn a_lost_node_does_not_make_a_poll_list_the_reminders_one_page_after_anot
     let ((names, _), took) = store.timed(changed(&bucket, start, Witnesses::None)).await;
     assert_eq!(names.unwrap(), "n7");
     assert!(took <= ms(20_000), "{took:?} of simulated round trips");
+}
+
+/// The names that a poll finds, and how many requests it made one after another.
+async fn poll(store: &Scripted, bucket: &Bucket, reader: &Reader, time: i64) -> (String, u64) {
+    let asked = Witnesses::Asked { asked_at: bucket.time_of_day(), answers: Vec::new() };
+    let (changed, took) = store.timed(reader.since(bucket, time, asked, &|_| true)).await;
+    let mut names =
+        Vec::from_iter(changed.unwrap().changes.unwrap().iter().map(|it| it.name.to_string()));
+    names.dedup();
+    (names.join(" "), took.as_millis() as u64 / 100)
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_poll_after_a_loss_reads_notes_again_and_markers_are_listed_only_while_they_can_tell_more()
+ {
+    let ((store, bucket), reader) = (Scripted::new(), &Reader::default());
+    store.host.sleep(ms(1_000)).await;
+    let start = bucket.time_of_day();
+    let lose = async |process, through, text: &str| {
+        let note = Note { process, through, is_open: true, names: Vec::new() };
+        store.plant(&key(through, process), note.encode()).await;
+        put_marker(&store.host, &bucket, &name(text), Epoch(1)).await.unwrap();
+    };
+    for through in start - 9..start {
+        lose(1, through, "a").await;
+    }
+    store.weather(|_| Fate::Takes(ms(100)));
+    take(&store.gets);
+    assert_eq!(
+        (poll(&store, &bucket, reader, start).await, take(&store.gets)),
+        (("a".into(), 5), 10)
+    );
+
+    // It may only be cut off, and go on acknowledging.
+    put_marker(&store.host, &bucket, &name("b"), Epoch(1)).await.unwrap();
+    assert_eq!(
+        (poll(&store, &bucket, reader, start).await, take(&store.gets)),
+        (("a b".into(), 3), 9)
+    );
+    store.host.sleep(ms(40_000)).await;
+    assert_eq!(poll(&store, &bucket, reader, start).await, ("a b".into(), 3));
+    assert_eq!(poll(&store, &bucket, reader, start).await, ("a b".into(), 2));
+
+    lose(2, bucket.time_of_day(), "c").await;
+    assert_eq!(poll(&store, &bucket, reader, start).await, ("a b c".into(), 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_knows_the_names_or_has_listed_them_lists_all_the_markers_side_by_side() {
+    let (store, bucket) = Scripted::new();
+    let names =
+        std::collections::BTreeSet::from_iter((0..30_000).map(|it| name(&format!("n{it}"))));
+    for name in &names {
+        let due = (!name.as_str().ends_with("00")).then_some(0);
+        let marker = crate::paths::Marker { id: Epoch(1).object_id(0), due };
+        store.plant(&marker.key(name), "").await;
+    }
+    store.host.sleep(ms(1_000)).await;
+    let start = bucket.time_of_day();
+    let note = Note { process: 1, through: start, is_open: true, names: Vec::new() };
+    store.plant(&key(start, 1), note.encode()).await;
+    store.weather(|_| Fate::Takes(ms(100)));
+    let (learning, told) = (Reader::default(), Reader::expecting(names.iter()));
+    let (marked, trips) = poll(&store, &bucket, &learning, start).await;
+    assert!(marked.split(' ').count() == 299 && trips > 8, "{trips}");
+    assert_eq!(poll(&store, &bucket, &learning, start).await, (marked.clone(), 3));
+    assert_eq!(poll(&store, &bucket, &told, start).await, (marked, 5));
 }

@@ -3,6 +3,8 @@
 //! A bucket lists one page after another, but can start anywhere. So while there is room for more requests, what
 //! follows a full page is [cut](super::cuts) into spans. They always cover it all, so a poor cut costs only a request.
 
+use std::collections::BTreeSet;
+
 use freshet_bucket::Listed;
 use freshet_model::{Error, Name};
 use futures::StreamExt;
@@ -47,13 +49,32 @@ impl Walk {
         Listing: Future<Output = Result<Vec<Listed>, Error>>,
         Visit: Future<Output = Result<(), Error>>,
     {
+        self.run_cut(&[], list, visit).await
+    }
+
+    /// The same, but it is cut from the start at these `names`, or at as many as its width allows.
+    pub async fn run_cut<Listing, Visit>(
+        self,
+        names: &[Name],
+        list: impl Fn(Option<String>) -> Listing,
+        visit: impl Fn(Vec<Listed>) -> Visit,
+    ) -> Result<(), Error>
+    where
+        Listing: Future<Output = Result<Vec<Listed>, Error>>,
+        Visit: Future<Output = Result<(), Error>>,
+    {
         let (list, visit) = (&list, &visit);
         let step = |span: Span| async move {
             let mut page = list(span.after.clone()).await?;
             let rest = self.advance(span, &mut page)?;
             visit(page).await.map(|()| rest)
         };
-        let mut steps = FuturesOrdered::from_iter([step(Span::default())]);
+        let names =
+            names.iter().step_by(names.len() / (self.width - 1).max(1) + 1).take(self.width - 1);
+        let cuts = BTreeSet::from_iter(names.map(|name| Some(format!("{}{name}", self.folder))));
+        let spans = [None].into_iter().chain(cuts.clone()).zip(cuts.into_iter().chain([None]));
+        let spans = spans.map(|(after, until)| Span { after, until, earlier: None });
+        let mut steps = FuturesOrdered::from_iter(spans.map(step));
         let mut cuts_allowed = FIRST_CUTS;
         while let Some(stepped) = steps.next().await {
             let Some((mut span, cuts)) = stepped? else { continue };
@@ -122,7 +143,6 @@ impl Walk {
 #[cfg(test)]
 mod tests {
     use std::cell::{Cell, RefCell};
-    use std::collections::BTreeSet;
     use std::ops::Bound;
     use std::time::Duration;
 

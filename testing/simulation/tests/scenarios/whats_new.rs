@@ -1,12 +1,15 @@
 //! `$written_at`, `changed_since`, and the backup that follows.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use freshet_backup::{Archive, Event, Follower, Selection, Transfers};
 use freshet_bucket::{Bucket, MemoryStore};
 use freshet_model::Name;
 use freshet_model::request::format_datetime;
 use freshet_storage::list::list_all;
+use freshet_storage::position::Epoch;
+use freshet_storage::retention::marker::put_marker;
 use serde_json::{Value, json};
 
 use super::*;
@@ -337,6 +340,106 @@ fn no_poll_is_answered_before_rows_get_stamps_and_older_rows_then_have_none() {
             client.perform(NAME, upsert(client, [4], 1)).await;
             client.await_index(NAME).await;
             assert_eq!(new_rows(client, NAME, &json!("2001-01-01")).await.0, [4]);
+        },
+    );
+}
+
+/// Checks that the latest backup is whole, and has `NAME` as it is now.
+async fn check_latest(
+    client: &Client,
+    other: usize,
+    (archive, _, transfers): (Archive, Bucket, Transfers),
+) {
+    let mut lines = Vec::from_iter(archive.catalog_at(None).await.unwrap().namespaces);
+    lines.retain(|(name, _)| name.as_str() == NAME);
+    assert_eq!(freshet_backup::verify(&archive, &transfers, &lines).await, [Ok(Vec::new())]);
+    backups::restore(client, other, (archive, lines)).await;
+    assert_eq!(client.insist(0, "restored", &READ).await.0, client.perform(NAME, READ).await);
+}
+
+#[test]
+fn a_following_backup_that_keeps_losing_the_race_with_collection_reports_no_failure() {
+    tell(
+        |_| {},
+        async |client| {
+            let (_, other) = create(client).await;
+            let site = archive_on(client, other);
+            while_following(&site, None, async {
+                sleep(ms(20_000)).await;
+                for score in 0..100 {
+                    client.perform(NAME, upsert(client, 0..20, score)).await;
+                }
+                sleep(ms(40_000)).await;
+            })
+            .await;
+            check_latest(client, other, site).await;
+        },
+    );
+}
+
+#[test]
+fn a_following_backup_warns_of_an_object_that_has_gone_from_its_archive_and_copies_it_again() {
+    for kind in ["data/tenant/segment", "data/tenant/image"] {
+        let told = world::run(0, async |world| {
+            let client = &Client::new(Fleet::launch(&world, Plan::default()));
+            let (_, other) = create(client).await;
+            client.await_index(NAME).await;
+            let site @ (archive, source, transfers) = &archive_on(client, other);
+            let warnings = &AtomicUsize::new(0);
+            let report = &|event: Event<'_>| {
+                warnings.fetch_add(matches!(event, Event::Trouble(_)).into(), Relaxed);
+            };
+            let follower = Follower { source, archive, transfers, keep: None, rekeys: &[], report };
+            let story = async {
+                // The audits come at about 600, 1,200 and 1,800 s, and the second reads the image for the third.
+                for (wait_ms, losses) in [(595_000, 1), (1_160_000, 2)] {
+                    sleep(ms(wait_ms)).await;
+                    let keys = list_all(&archive.bucket, kind).await.unwrap().into_iter();
+                    archive.bucket.delete(&Vec::from_iter(keys.map(|it| it.key))).await.unwrap();
+                    sleep(ms(45_000)).await;
+                    assert_eq!(warnings.load(Relaxed), losses);
+                }
+            };
+            tokio::select! {
+                biased;
+                ended = Box::pin(follower.run()) => panic!("{ended:?}"),
+                () = story => {}
+            }
+            check_latest(client, other, site.clone()).await;
+        });
+        told.unwrap();
+    }
+}
+
+#[test]
+fn after_a_loss_a_following_backup_finds_the_unnoted_write_and_lists_no_resting_namespace_that_has_a_marker()
+ {
+    tell(
+        |plan| plan.settings.idle_release = ms(5_000),
+        async |client| {
+            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+            client.perform("resting", upsert(client, 0..2, 0)).await;
+            sleep(ms(30_000)).await;
+            let site @ (archive, source, _) = &archive_on(client, other);
+            while_following(site, None, async {
+                sleep(ms(15_000)).await;
+                let resting = &Name::new("resting").unwrap();
+                put_marker(&archive.host, source, resting, Epoch(1)).await.unwrap();
+                // The first opens the owner's note, which the second then misses.
+                client.perform(NAME, remove(1)).await;
+                sleep(ms(1_500)).await;
+                client.perform(NAME, remove(2)).await;
+                fleet.kill(owner);
+                fleet.world.storage.take_requests();
+                sleep(ms(35_000)).await;
+            })
+            .await;
+            let requests = fleet.world.storage.take_requests();
+            assert!(requests.iter().any(|it| it.key == "heads/resting"));
+            assert!(requests.iter().all(|it| it.key != "namespaces/resting/"));
+            fleet.start(owner);
+            fleet.settle().await;
+            check_latest(client, other, site.clone()).await;
         },
     );
 }
