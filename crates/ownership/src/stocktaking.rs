@@ -11,9 +11,11 @@ use std::time::Duration;
 
 use freshet_bucket::{Bucket, Listed};
 use freshet_cluster::{Incarnation, Standing, View};
+use freshet_host::Backoff;
 use freshet_model::{Error, Name};
 use freshet_namespace::Context;
 use freshet_search::Purpose;
+use freshet_storage::attempts::Attempts;
 use freshet_storage::errors::unreachable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::lineage::newer_objects::check_none_is_newer;
@@ -43,7 +45,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(60);
 const BUSY_ONE_IN: u32 = 10;
 const CONGESTION_PAUSE: Duration = Duration::from_secs(5);
 /// So that one failure does not waste a long walk.
-const ATTEMPTS_AT_A_PAGE: usize = 4;
+const ATTEMPTS_AT_A_PAGE: Attempts =
+    Attempts { most: 4, pauses: Backoff::new(CONGESTION_PAUSE, CONGESTION_PAUSE) };
 
 /// Until then, the takeovers that clients wait for have the bucket to themselves.
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(120);
@@ -123,15 +126,11 @@ impl<'a> Stocktaking<'a> {
     }
 
     async fn list(&self, walk: Walk, after: Option<String>) -> Result<Vec<Listed>, Error> {
-        let mut attempts = 1;
-        loop {
+        let list = |_| async {
             await_calm(self.registry).await;
-            match self.bucket.list(walk.folder, after.as_deref(), PAGE_KEYS).await {
-                Err(_) if attempts < ATTEMPTS_AT_A_PAGE => attempts += 1,
-                listed => return listed.map_err(unreachable),
-            }
-            self.registry.context.host.sleep(CONGESTION_PAUSE).await;
-        }
+            self.bucket.list(walk.folder, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)
+        };
+        ATTEMPTS_AT_A_PAGE.run(&self.registry.context.host, |_, _| true, list).await
     }
 
     async fn turn_to_read(&self) -> Option<SemaphorePermit<'_>> {

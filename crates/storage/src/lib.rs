@@ -5,6 +5,7 @@
 //! keeps state between calls or knows who owns a namespace, so any process may use it.
 
 pub mod age;
+pub mod attempts;
 pub mod backup_notes;
 pub mod changes;
 pub mod errors;

@@ -341,8 +341,12 @@ impl Indexer {
                 self.host.compute(lane, fold).await
             }
             Inputs::Staged { parts, .. } => {
-                let Turn { lane, memory, .. } = turn;
-                let changes = read_staged((&self.host, lane), &self.bucket, source, parts).await?;
+                let Turn { lane, memory, progress, .. } = turn;
+                let (bucket, progress) = (&self.bucket, &progress);
+                let get = |key: String| async move {
+                    progress.call(|| async { bucket.get(&key).await.map_err(unreachable) }).await
+                };
+                let changes = read_staged((&self.host, lane), get, source, parts).await?;
                 let fold = move || {
                     let built = freshet_search::fold_within(
                         contents,

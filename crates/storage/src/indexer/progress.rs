@@ -14,9 +14,11 @@ use freshet_host::{Backoff, Host, Instant};
 use freshet_model::Error;
 use parking_lot::Mutex;
 
+use crate::attempts::{Attempts, may_pass};
+
 /// Each call to the bucket retries for five seconds or more by itself.
-const MAX_CALLS: usize = 6;
-const CALL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
+const CALLS: Attempts =
+    Attempts { most: 6, pauses: Backoff::new(Duration::from_millis(250), Duration::from_secs(4)) };
 
 /// Repeats a `call` to the bucket that fails for now, for as long as it `is_worth_it`, but only a few times.
 pub async fn call_again<T, Call: Future<Output = Result<T, Error>>>(
@@ -24,16 +26,14 @@ pub async fn call_again<T, Call: Future<Output = Result<T, Error>>>(
     is_worth_it: impl Fn() -> bool,
     call: impl Fn() -> Call,
 ) -> Result<T, Error> {
-    let mut backoff = CALL_BACKOFF;
-    for _ in 1..MAX_CALLS {
-        match call().await {
-            Err(Error::Unavailable(_) | Error::Overloaded { .. }) if is_worth_it() => {}
-            result => return result,
+    let goes_on = |error: &Error, _| {
+        let goes_on = may_pass(error) && is_worth_it();
+        if goes_on {
+            metrics::counter!("freshet_job_calls_repeated_total").increment(1);
         }
-        metrics::counter!("freshet_job_calls_repeated_total").increment(1);
-        host.sleep(host.jitter(backoff.next_pause())).await;
-    }
-    call().await
+        goes_on
+    };
+    CALLS.run(host, goes_on, |_| call()).await
 }
 
 /// How one job is getting on.

@@ -8,6 +8,7 @@ use freshet_host::{Backoff, Task};
 use freshet_model::request::LoadRefusal;
 use freshet_model::{Affected, Error, Properties, Schema, WriteOutcome};
 use freshet_search::{Purpose, SegmentInfo};
+use freshet_storage::attempts::{Attempts, may_pass};
 use freshet_storage::head::Contents;
 use freshet_storage::head::past::UNDATED;
 use freshet_storage::indexer::job::Work;
@@ -27,8 +28,10 @@ const MAX_UNBUILT_RUNS: usize = 256;
 const MAX_RUNS: usize = 4096;
 
 /// With these pauses, a job outlasts a few minutes of failures.
-const MAX_ATTEMPTS: u32 = 20;
-const BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(15));
+const ATTEMPTS: Attempts = Attempts {
+    most: 20,
+    pauses: Backoff::new(Duration::from_millis(250), Duration::from_secs(15)),
+};
 const MAX_TIMEOUT_FACTOR: u32 = 4;
 
 /// What a node spares for jobs if the cluster has no indexer.
@@ -188,27 +191,20 @@ impl Site {
         attempt: impl Fn(u32) -> F,
     ) -> Option<T> {
         let Tenure { context, name, .. } = &*self.tenure;
-        let mut backoff = BACKOFF;
-        for number in 1..=MAX_ATTEMPTS {
-            let error = tokio::select! {
-                biased;
-                // A later owner could publish none of it, since the names are of this epoch.
-                _ = self.tenure.ended() => return None,
-                result = Box::pin(attempt(number.min(MAX_TIMEOUT_FACTOR))) => match result {
-                    Ok(done) => return Some(done),
-                    Err(error) => error,
-                },
-            };
-            // Damage is read twice, in case it came about on the way.
-            let may_pass = matches!(error, Error::Unavailable(_) | Error::Overloaded { .. });
-            if number == MAX_ATTEMPTS || !may_pass && number > 1 {
-                tracing::warn!(namespace = %name, %error, "a bulk load has failed");
-                break;
-            }
-            context.host.sleep(context.host.jitter(backoff.next_pause())).await;
+        // Damage is read twice, in case it came about on the way.
+        let goes_on = |error: &Error, number| may_pass(error) || number == 1;
+        let attempt = |number: u32| Box::pin(attempt(number.min(MAX_TIMEOUT_FACTOR)));
+        let result = tokio::select! {
+            biased;
+            // A later owner could publish none of it, since the names are of this epoch.
+            _ = self.tenure.ended() => return None,
+            result = ATTEMPTS.run(&context.host, goes_on, attempt) => result,
+        };
+        if let Err(error) = &result {
+            tracing::warn!(namespace = %name, %error, "a bulk load has failed");
+            self.results.0.send_modify(|progress| progress.has_failed = true);
         }
-        self.results.0.send_modify(|progress| progress.has_failed = true);
-        None
+        result.ok()
     }
 }
 
