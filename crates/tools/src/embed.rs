@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use freshet_model::Name;
 use freshet_model::request::EMBED;
 use freshet_model::request::limits::MAX_EMBEDDED_TEXTS;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::{Value, json};
 
@@ -96,7 +96,7 @@ impl Filling<'_> {
             ensure!(prefix.is_some(), obstacle);
             return Ok(format!("passed over, since {obstacle}"));
         }
-        let life = &Life::of(&metadata.unwrap_or_default());
+        let life = Life::of(&metadata.unwrap_or_default());
         self.write(json!({})).await.context("declaring the embedding")?;
         let counting = json!({"aggregate_by": {"n": ["Count"]}, "filters": self.lacks_vector()});
         let lacking =
@@ -104,24 +104,24 @@ impl Filling<'_> {
         self.bar.set_length(lacking);
 
         let pages = stream::try_unfold(None, |after| self.next_page(after));
-        let mut writes = pages
-            .map_ok(|rows| self.fill(rows, life))
-            .try_buffered((*concurrency).into())
-            .boxed_local();
+        let writes = pages.map_ok(|rows| self.fill(rows)).try_buffered((*concurrency).into());
         let mut filled = 0;
-        while let Some(rows) = writes.next().await {
-            filled += rows.with_context(|| format!("stopped after {} rows", HumanCount(filled)))?;
+        let count = |rows| {
+            filled += rows;
             self.bar.set_message(format!("{} of {} rows", HumanCount(filled), HumanCount(lacking)));
-        }
-        self.check_life(life).await?;
+            std::future::ready(Ok(()))
+        };
+        let ended = writes.try_for_each(count).await;
+        let ended = self.check_life(life).await.and(ended);
+        ended.with_context(|| format!("stopped after {} rows", HumanCount(filled)))?;
         Ok(format!("embedded {} rows in {:.1?}", HumanCount(filled), began.elapsed()))
     }
 
     /// A namespace that has taken its place has other texts under the same ids, and rows before the cursor.
-    async fn check_life(&self, life: &Life) -> Result<()> {
+    async fn check_life(&self, mut life: Life) -> Result<()> {
         let metadata = self.remote.metadata(self.name).await?.unwrap_or_default();
         ensure!(
-            life.clone().goes_on_in(&metadata),
+            life.goes_on_in(&metadata),
             "it was replaced meanwhile, so some rows may have got the vectors of the old texts: drop `{}` first",
             self.arguments.into
         );
@@ -147,8 +147,7 @@ impl Filling<'_> {
     }
 
     /// Gives how many it changed.
-    async fn fill(&self, rows: Vec<Value>, life: &Life) -> Result<u64> {
-        self.check_life(life).await?;
+    async fn fill(&self, rows: Vec<Value>) -> Result<u64> {
         let Arguments { text, into, .. } = self.arguments;
         let patch = |row: &Value| Some(json!({"id": row["id"], into: [EMBED, row.get(text)?]}));
         let patches = Vec::from_iter(rows.iter().filter_map(patch));

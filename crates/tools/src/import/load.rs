@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, bail};
 use freshet_model::Name;
-use freshet_model::request::{LoadRefusal, format_datetime};
+use freshet_model::request::{LoadRefusal, format_datetime, parse_datetime};
 use indicatif::{HumanCount, ProgressBar};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -56,6 +56,12 @@ fn status(load: Value) -> Result<Status> {
     Status::deserialize(load).context(NOT_A_NODE)
 }
 
+/// What a load that began now would have as its `since`.
+async fn last_change(remote: &Remote, name: &Name) -> Result<i64> {
+    let Some(metadata) = remote.metadata(name).await? else { return Ok(0) };
+    metadata["updated_at"].as_str().and_then(parse_datetime).context(NOT_A_NODE)
+}
+
 /// Loads the rows that `open` gives, which it is asked for anew if the load must begin again.
 pub(super) async fn run(
     import: &Import<'_>,
@@ -65,17 +71,14 @@ pub(super) async fn run(
 ) -> Result<Count> {
     let (remote, name) = (import.remote, import.name);
     let label = terms.can_read_again.then_some(&terms.label);
-    let begin = async |since: Option<i64>| {
+    // Opening can take long, as when it waits for a pipe. A write that comes meanwhile must still refuse the load.
+    let mut since = if terms.replaces { Some(last_change(remote, name).await?) } else { None };
+    for attempt in 1.. {
+        let rows = open()?;
         let begin =
             json!({"step": "begin", "label": label, "replace": terms.replaces, "since": since});
         let reply = remote.write(name, json!({"load": begin}).to_string().into()).await?;
-        status(answer(reply).context(NotBegun)?)
-    };
-    // Opening can outlast a load, as when it waits for a pipe. A write that comes meanwhile must still refuse it.
-    let mut since = if terms.replaces { Some(begin(None).await?.since) } else { None };
-    for attempt in 1.. {
-        let rows = open()?;
-        let begun = begin(since).await?;
+        let begun = status(answer(reply).context(NotBegun)?)?;
         // Without this, a write that came during one attempt would be lost to the next.
         since = Some(begun.since);
         if begun.end > 0 {
