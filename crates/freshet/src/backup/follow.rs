@@ -9,15 +9,18 @@ use anyhow::{Context, Result};
 use freshet_backup::{Event, Follower};
 use freshet_server::EarlierPrefixes;
 use futures::{StreamExt, stream};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use http::Response;
+use http::header::CONTENT_TYPE;
+use hyper::server::conn::http1::Builder;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpListener;
 
 use super::{explain, time_text};
 use crate::process;
 
 const CONCURRENT_SCRAPES: usize = 16;
 const SCRAPE_LIMIT: Duration = Duration::from_secs(5);
-const MAX_REQUEST_BYTES: usize = 8 << 10;
 /// The notes of customers' earlier prefixes change only by a restore.
 const PREFIX_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -104,22 +107,16 @@ fn render_metrics(lag_ms: i64, failing: usize) -> String {
 /// Gives every request the metrics, for ever.
 async fn serve(listener: Option<TcpListener>, render: &impl Fn() -> String) {
     let Some(listener) = &listener else { return std::future::pending().await };
+    let answer = service_fn(|_| async {
+        Response::builder().header(CONTENT_TYPE, "text/plain; version=0.0.4").body(render())
+    });
     let scrape = async |()| match listener.accept().await {
-        Ok((socket, _)) => drop(tokio::time::timeout(SCRAPE_LIMIT, answer(socket, render)).await),
+        Ok((socket, _)) => {
+            let serving =
+                Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), answer);
+            let _ = tokio::time::timeout(SCRAPE_LIMIT, serving).await;
+        }
         Err(_) => tokio::time::sleep(SCRAPE_LIMIT).await,
     };
     stream::repeat(()).for_each_concurrent(CONCURRENT_SCRAPES, scrape).await;
-}
-
-async fn answer(mut socket: TcpStream, render: &impl Fn() -> String) -> std::io::Result<()> {
-    let mut request = Vec::with_capacity(MAX_REQUEST_BYTES);
-    while !request.ends_with(b"\r\n\r\n") {
-        if request.len() >= MAX_REQUEST_BYTES || socket.read_buf(&mut request).await? == 0 {
-            return Ok(());
-        }
-    }
-    let body = render();
-    let head = "HTTP/1.1 200 OK\r\ncontent-type: text/plain; version=0.0.4\r\nconnection: close";
-    let reply = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
-    socket.write_all(reply.as_bytes()).await
 }
