@@ -101,5 +101,5 @@ schemathesis validates every reply against it.
 - **The SDKs' own live tests** were run once, and are not kept here. Of TypeScript's 23, 13 pass. Six need text search;
   the other four expect the hosted service's defaults for `full_text_search` (two), ten existing namespaces, and a query
   slower than 2 ms. Python's failures were text search, customer-managed keys, billing figures, tests of the client alone, and one module that did not import.
-- LlamaIndex's store could not be installed from the package index, so only its `full_text_search` declaration is tested.
+- LlamaIndex's store could not be installed from the package index, so only its `full_text_search` declaration is tested. We have since written [a small one](../examples/llamaindex.py), which the tests run under LlamaIndex.
 - A request that is not valid HTTP is answered by hyper with an empty 400, not with our error body.

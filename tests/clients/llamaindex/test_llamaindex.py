@@ -1,0 +1,38 @@
+"""The store in examples/llamaindex.py, under LlamaIndex itself."""
+
+import os
+import runpy
+import subprocess
+import sys
+import uuid
+from pathlib import Path
+
+from llama_index.core.schema import TextNode
+from llama_index.core.vector_stores.types import MetadataFilter, MetadataFilters, VectorStoreQuery
+from turbopuffer import Turbopuffer
+
+EXAMPLE = str(Path(__file__).parents[3] / "examples/llamaindex.py")
+URL = os.environ["FRESHET_URLS"].split(",")[0]
+
+
+def test_the_example_filters_and_deletes_documents():
+    printed = subprocess.check_output([sys.executable, EXAMPLE, URL], text=True, timeout=600)
+    assert printed == "Since 2000: Rent is due monthly.\nLeft: Rent is due weekly.\n"
+
+
+def test_nodes_come_back_whole_and_nearest_first():
+    store = runpy.run_path(EXAMPLE)["FreshetStore"](namespace=Turbopuffer(base_url=URL).namespace(uuid.uuid4().hex))
+
+    def search(**options):
+        return store.query(VectorStoreQuery(query_embedding=[1, 0], similarity_top_k=9, **options))
+
+    assert search().ids == []
+    metadata = [{"year": year, "source": {"pages": [year % 10]}} for year in (2000, 2001, 2002)]
+    store.add([TextNode(id_=id, text=id * 9000, embedding=[n, 1], metadata=metadata[n]) for n, id in enumerate("abc")])
+    found = search()
+    assert (found.ids, found.similarities[2]) == (["c", "b", "a"], 0)
+    assert [(node.text, node.metadata) for node in found.nodes[2:]] == [("a" * 9000, metadata[0])]
+    assert search(node_ids=["a", "b"]).ids == ["b", "a"]
+    parts = [MetadataFilter(key="year", value=2000), MetadataFilter(key="year", operator="in", value=[2000, 2001])]
+    for condition, ids in [("and", ["a"]), ("or", ["b", "a"]), ("not", ["c"])]:
+        assert search(filters=MetadataFilters(filters=parts, condition=condition)).ids == ids
