@@ -20,6 +20,8 @@ Particles that also end many nouns need two syllables before them. Otherwise `ì 
 
 Runs of Han and kana are cut at 1,024 bytes, as a guard against the library's time on a long one.
 
+Two Korean words took a median of 0.8 ms on 2,000 short rows and 2.2 ms on 200,000, of which four in ten matched. That was a development build on a busy machine.
+
 ## What is left
 
 No relevance was measured, and no native reader has seen the tokens. Korean compounds stay whole, Japanese verbs keep their forms, and half-width kana differ from full-width ones.
