@@ -160,6 +160,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Floods: keys take turns at the port, the bucket and the caches](floods.md)
 - [Surges, stalls, and turns on the network threads](surges-and-stalls.md)
 - [Hot sets, slow machines, and the reference load on many machines](hot-sets.md)
+- [Followers that pass the feed on](relays.md)
 - [Standby copies, spikes, and a failure at 70% of capacity](standby-copies.md)
 - [One controller, and a handover in which no query waits](placement.md)
 - [Shedding: placement that copes with skew](shedding.md)
@@ -207,6 +208,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [An hour's search for leaks](soak.md)
 - [The known crashes and hangs, and their leads](leads-of-hangs.md)
 - [Following the manual as a newcomer](reading-the-manual.md)
+- [A shorter manual](shorter-manual.md)
 - [Trying to break sponsors and the sieve](breaking-sponsors-and-sieve.md)
 - [Counting costs instead of timing them](counted-costs.md)
 
@@ -216,6 +218,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Pricing the reference deployment](reference-deployment.md)
 - [The load generator](load-generator.md)
 - [A benchmark of the reference load](casewise-benchmark.md)
+- [Queries a core, beside Qdrant's engine and pgvector](beside-the-peers.md)
 - [Measuring recall](measuring-recall.md)
 - [Recall on classes of data that the index had not seen](unseen-classes.md)
 - [Measuring data that does not fit in memory](measuring-caches.md)
