@@ -105,7 +105,7 @@ impl Facts {
         id_labels: Option<IdLabels>,
     ) -> (Vec<u8>, Self) {
         let stopwatch = LazyCell::new(|| host.stopwatch());
-        let reply = api::QueryReply::new(outcome, options, || stopwatch());
+        let reply = api::QueryReply::new(outcome, options, || LazyCell::force(&stopwatch)());
         let returned = reply.returned();
         let stamp = if let Stamps::One(stamp) = outcome.stamps { stamp } else { 0 };
         let search = Search(timing.stages, outcome.size.logical_bytes, returned, stamp);

@@ -417,10 +417,10 @@ fn after_a_loss_a_following_backup_finds_the_unnoted_write_and_lists_no_resting_
     tell(
         |plan| plan.settings.idle_release = ms(5_000),
         async |client| {
-            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+            let (fleet, (_, other)) = (&client.fleet, create(client).await);
             client.perform("resting", upsert(client, 0..2, 0)).await;
             sleep(ms(30_000)).await;
-            let site @ (archive, source, _) = &archive_on(client, other);
+            let site @ (archive, source, _) = &archive_on(client, INDEXER);
             while_following(site, None, async {
                 sleep(ms(15_000)).await;
                 let resting = &Name::new("resting").unwrap();
@@ -429,7 +429,8 @@ fn after_a_loss_a_following_backup_finds_the_unnoted_write_and_lists_no_resting_
                 client.perform(NAME, remove(1)).await;
                 sleep(ms(1_500)).await;
                 client.perform(NAME, remove(2)).await;
-                fleet.kill(owner);
+                // A node that was left would sweep the marker, and list its namespace for that.
+                (0..3).for_each(|node| fleet.kill(node));
                 fleet.world.storage.take_requests();
                 sleep(ms(35_000)).await;
             })
@@ -437,7 +438,7 @@ fn after_a_loss_a_following_backup_finds_the_unnoted_write_and_lists_no_resting_
             let requests = fleet.world.storage.take_requests();
             assert!(requests.iter().any(|it| it.key == "heads/resting"));
             assert!(requests.iter().all(|it| it.key != "namespaces/resting/"));
-            fleet.start(owner);
+            (0..3).for_each(|node| fleet.start(node));
             fleet.settle().await;
             check_latest(client, other, site.clone()).await;
         },
