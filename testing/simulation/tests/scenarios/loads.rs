@@ -189,6 +189,35 @@ fn a_lost_part_fails_its_load() {
 }
 
 #[test]
+fn a_commit_whose_segments_a_successor_has_swept_reports_no_damage() {
+    tell(adjust, async |client| {
+        let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+        client.await_index(NAME).await;
+        let (segments, rows) = (keys_with(client, "/segments/"), client.perform(NAME, READ).await);
+        let (_, commit) = prepare(client, json!({"replace": true})).await;
+        let purge = format!("/v1/namespaces/{NAME}/_debug/purge_cache");
+        assert_eq!(client.status_of(owner, "GET", purge, Value::Null).await, 200);
+        let held = fleet.world.hold_downloads(owner);
+        let succession = async {
+            sleep(ms(1_000)).await;
+            let _unaware = fleet.world.cut(Place::Roster, Place::Process(owner));
+            let _alone = fleet.world.sever(Place::Process(owner), Place::Processes);
+            let _kept_out = fleet.world.refuse_roster_swaps(owner);
+            fleet.world.evict(owner);
+            succeed(client, other, READ).await;
+            let is_swept = || keys_with(client, "/segments/") == segments;
+            fleet.world.wait_for(ms(20_000), is_swept).await.unwrap();
+            drop(held);
+            sleep(ms(500)).await;
+        };
+        let (attempt, ()) =
+            tokio::join!(client.try_once(owner, NAME, commit, ms(30_000)), succession);
+        assert_ne!(attempt, Attempt::Answered(Answer::Yes));
+        assert_eq!(client.perform(NAME, READ).await, rows);
+    });
+}
+
+#[test]
 fn a_replacement_reaches_followers_at_once_and_can_be_undone_as_a_deletion_can() {
     tell(
         |_| {},

@@ -282,6 +282,10 @@ impl Writer {
             let _ = done.send(swapped);
         });
         let swapped = context.host.until(call.deadline, finished).await.ok().and_then(Result::ok);
+        if let Some(Err(Error::Damaged(_))) = swapped {
+            // That is no damage if a successor has swept what we had staged.
+            tenure.read(&tenure.replica, call.deadline, |_| ()).await?;
+        }
         swapped.ok_or_else(unsettled)??;
         let confirmed = tenure.fence.before_acknowledging(Saved::Change);
         match context.host.until(call.deadline, Box::pin(confirmed)).await {
