@@ -8,7 +8,7 @@
  *   Replay. A slot counts if either key holds an entry. An empty key is filled from the other.
  *   Spare. An entry with a seal beside it is copied to a third key, which is read only before a recorded end.
  *   Seal. An epoch ends at the first slot in which both keys are taken and neither holds an entry.
- *   Record. A successor saves that end in the head before it serves. A recorded end is final.
+ *   Record. A successor saves that end in the head before it serves, or tells the floor. A recorded end is final.
  *   Handover. An owner settles its entries, and records its own end in the swap that names its heir.
  *   Creation. Nothing is acknowledged or shown until the head says that the namespace exists. A new name is in cold.pml.
  *   Upgrade. The first owner uses one key until it has saved a head that says otherwise.
@@ -245,6 +245,9 @@ active [NODES] proctype takeover() {
      fi
   od;
 
+#ifdef BUG_FLOOR_BEFORE_RECORDING   /* What a floor mentions binds every successor, as what was shown does. */
+  visible = visible | my.state;
+#endif
   skip;
   d_step { epoch == me ->   /* Record. */
 #ifndef BUG_SERVE_BEFORE_RECORDING

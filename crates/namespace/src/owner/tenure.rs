@@ -117,8 +117,10 @@ impl Tenure {
         let (end, mirrored_end) = inherited_ends(state, &saved.head);
         let (name, epoch) = (replica.name().clone(), saved.head.epoch);
         let floor = FloorKeeper::start(context.clone(), name, epoch, floor, mirrored_end);
+        // Until a swap records it, we may be deposed by one who ends the log before an entry that has lost a key.
+        let is_end_final = handed_over_at.is_some() || !saved.head.has_unrecorded_ends();
         // The head may be what is damaged, and a floor would then refuse the one that repairs it.
-        if state.documents.existing().is_ok() {
+        if state.documents.existing().is_ok() && is_end_final {
             // An earlier owner may have stored entries that no floor mentions, and we answer their resends.
             floor.note_claim(&saved.head, end);
         }
@@ -379,6 +381,9 @@ impl Tenure {
             self.end(Ending::Untidy);
             return Err(unsettled());
         };
+        if let Some(end) = self.inherited_end.filter(|_| !self.floor.is_active()) {
+            self.floor.note_claim(&saved.head, end);
+        }
         // First, so that whoever reads any of the change waits for the floor.
         if self.floor.is_active() || head.generation != saved.head.generation {
             self.floor

@@ -1,6 +1,32 @@
-//! What a successor has collected is no damage.
+//! Neither what a successor has collected nor what a deposed node has found is damage.
+
+use freshet_storage::head::Head;
+use freshet_storage::lineage::floor::Floor;
 
 use super::*;
+
+/// Until then it may be deposed, and its successor may end the log before an entry that has lost a key.
+#[test]
+fn a_claimant_tells_the_floor_where_the_log_ended_only_once_the_head_has_that() {
+    let adjust = |plan: &mut Plan| (plan.indexers, plan.sponsors) = (0, 0);
+    crate::tell(adjust, async |client| {
+        let (world, (owner, _)) = (&client.fleet.world, create(client).await);
+        sleep(ms(5_000)).await;
+        let (head, floor) = (format!("heads/{NAME}"), format!("floors/{NAME}"));
+        let head = || Head::decode(&world.storage.read(&head).unwrap()).unwrap();
+        let name = freshet_model::Name::new(NAME).unwrap();
+        let applied =
+            || Floor::decode(&world.storage.read(&floor).unwrap(), &name).unwrap().applied;
+        let (before, _no_floor) = (applied(), world.refuse_floor_swaps(owner, &floor));
+        assert_eq!(client.try_once(owner, NAME, remove(2), ms(500)).await, Attempt::Unknown);
+        client.fleet.kill(owner);
+        let raised = async {
+            world.wait_for(ms(60_000), || applied() > before).await.unwrap();
+            assert!(head().epoch > before.epoch && !head().has_unrecorded_ends());
+        };
+        tokio::join!(client.perform(NAME, READ), raised);
+    });
+}
 
 #[test]
 fn a_node_that_is_deposed_while_it_samples_vectors_reports_no_damage() {
