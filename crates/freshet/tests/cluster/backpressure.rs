@@ -156,6 +156,37 @@ async fn queries_that_share_a_pass_over_a_large_tail_each_get_their_own_answer()
 }
 
 #[tokio::test]
+async fn beside_segments_a_query_joins_a_pass_only_if_much_of_the_tail_matches() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("long", 1024));
+    table.upsert(&client, 100_000..100_020, 1).await;
+    table.until_indexed(&client).await;
+    cluster.indexer(0).kill().await;
+    // Each of the tail's vectors has nine copies, whose ids are 2,000 apart.
+    let mut body = table.batch(0..2_000, 1);
+    for first in (0..18_000).step_by(2_000) {
+        (0..2_000).for_each(|row| body["upsert_rows"][row]["id"] = json!(first + row));
+        table.write(&client, &body).await;
+    }
+
+    let shared_so_far = async || {
+        let metrics = client.get("/metrics").await.unwrap().body;
+        let metrics = String::from_utf8_lossy(&metrics);
+        let shared =
+            metrics.lines().find_map(|it| it.strip_prefix("freshet_shared_searches_total "));
+        shared.map_or(0, |count| count.parse::<u64>().unwrap())
+    };
+    for (filter, is_shared) in [(json!(["group", "Eq", 7]), false), (json!(["And", []]), true)] {
+        for id in [7, 100_017] {
+            let rank_by = json!(["vector", "kNN", table.vector(id, 1)]);
+            let query = json!({"rank_by": rank_by, "top_k": 1, "filters": filter});
+            assert_eq!(table.query(&client, &query).await["rows"][0]["id"], id);
+        }
+        assert_eq!(shared_so_far().await > 0, is_shared, "under {filter}");
+    }
+}
+
+#[tokio::test]
 async fn queries_that_wait_for_one_stuck_namespace_leave_turns_to_their_keys_others() {
     assert_eq!(status_beside_queries_of_stuck_namespaces(1).await, 200);
 }

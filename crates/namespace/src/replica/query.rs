@@ -3,6 +3,7 @@
 //! A request loads one snapshot, and uses it to the end. When it is warm, nothing
 //! here waits for the bucket.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,10 +18,10 @@ use freshet_search::{Profiler, Search, Snapshot, check_text_is_indexed};
 use super::Replica;
 use super::audit::{self, Served};
 use super::planning::{bind, lane_for, plan};
-use super::shared_scan::{is_worth_sharing, may_share};
+use super::shared_scan::{has_large_tail, is_worth_sharing, may_share};
 use super::subqueries::fill_here;
 use super::summary::Summary;
-use super::together::Together;
+use super::together::{Found, Together};
 use super::work::Site;
 use crate::failure::Failure;
 use crate::loader::{Loader, MAX_SIDE_BY_SIDE};
@@ -165,25 +166,43 @@ impl Replica {
     ) -> Result<(Answer, Option<Served>), Failure> {
         let _running = self.usage.begin_search();
         let served = audit::served(snapshot, &query);
-        let mut search = plan(&self.context, snapshot.clone(), query, Search::new).await;
-        let answer = if is_worth_sharing(snapshot) && may_share() {
-            let round = |search, reader| async {
-                let (answer, search, reader) = self.scans.run(search, reader).await;
-                (answer.map(|answer| (answer, search.is_approximate())), search, reader)
-            };
-            Box::pin(loader.run_rounds(loader.reader(), search, round)).await
-        } else {
-            let lane = lane_for(search.cost());
-            let replica = self.clone();
-            let step = move |reader: &_| {
-                let answer = replica.usage.timed(&replica.context.host, || search.run(reader))?;
-                Ok((answer, search.is_approximate()))
-            };
-            loader.run(Some(lane), step).await
-        };
+        let search = plan(&self.context, snapshot.clone(), query, Search::new).await;
+        let answer = self.run(loader, snapshot, search).await;
         let (answer, is_approximate) =
             self.unless_collected(freshness, deadline, snapshot, answer).await?;
         Ok((answer, served(is_approximate)))
+    }
+
+    /// Runs `search` by itself, unless it turns out to be worth a [shared pass](super::shared_scan).
+    async fn run(
+        self: &Arc<Self>,
+        loader: &mut Loader<'_>,
+        snapshot: &Snapshot,
+        mut search: Box<Search>,
+    ) -> Result<Found, Error> {
+        let may_share = has_large_tail(snapshot) && may_share();
+        // Without segments a pass has nothing to read, and nothing to do but what it shares.
+        if !may_share || snapshot.segments().next().is_some() {
+            let (lane, replica, mut held) = (lane_for(search.cost()), self.clone(), Some(search));
+            let step = move |reader: &_| {
+                replica.usage.timed(&replica.context.host, || {
+                    let search = held.as_mut().expect("no step follows the last");
+                    if may_share && is_worth_sharing(search)? {
+                        return Ok(ControlFlow::Continue(held.take().expect("it is held")));
+                    }
+                    Ok(ControlFlow::Break((search.run(reader)?, search.is_approximate())))
+                })
+            };
+            search = match loader.run(Some(lane), step).await? {
+                ControlFlow::Break(found) => return Ok(found),
+                ControlFlow::Continue(search) => search,
+            };
+        }
+        let round = |search, reader| async {
+            let (answer, search, reader) = self.scans.run(search, reader).await;
+            (answer.map(|answer| (answer, search.is_approximate())), search, reader)
+        };
+        Box::pin(loader.run_rounds(loader.reader(), search, round)).await
     }
 
     /// Answers `queries` one after another, so that no time is counted twice.
@@ -216,7 +235,7 @@ impl Replica {
     fn may_run_together(&self, snapshot: &Snapshot, queries: &[Query]) -> bool {
         (2..=MAX_SIDE_BY_SIDE).contains(&queries.len())
             && !self.cache.lacks_rows()
-            && !is_worth_sharing(snapshot)
+            && !has_large_tail(snapshot)
     }
 
     /// Answers `queries`, which are bound from `request`, as one piece of work.

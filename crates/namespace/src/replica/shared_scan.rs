@@ -3,6 +3,9 @@
 //! Such a scan is bound by memory bandwidth, so eight queries cost little more than one. A query never
 //! waits for company: it shares only with those already waiting. Each keeps its own snapshot and proof.
 //! A pass belongs to no one query, so it has bounds of its own. If it breaks them, its queries are run again, each alone.
+//!
+//! A pass also searches its queries' segments, one after another, and other threads must read the disk for it.
+//! So it takes only the searches that would scan much of the tail (journal/ingesting-namespaces.md).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -36,10 +39,16 @@ type Passed = (Result<Answer, ReadError>, Box<Search>, Reader);
 /// A search and its reader, with where to send them after their pass.
 type Waiting = (Box<Search>, Reader, oneshot::Sender<Passed>);
 
-pub(super) fn is_worth_sharing(snapshot: &Snapshot) -> bool {
+/// Whether any search of `snapshot` could be [worth sharing](is_worth_sharing).
+pub(super) fn has_large_tail(snapshot: &Snapshot) -> bool {
     let dimensions =
         snapshot.schema().live_vectors().map(|(_, it)| it.dimensions).max().unwrap_or(0);
     snapshot.size().unindexed_rows * u64::from(dimensions) >= SHARED_TAIL_NUMBERS
+}
+
+/// Whether enough of the tail passes the filter of `search`. That takes as long as the filter does.
+pub(super) fn is_worth_sharing(search: &mut Search) -> Result<bool, ReadError> {
+    Ok(search.sharable_numbers()? >= SHARED_TAIL_NUMBERS)
 }
 
 /// Whether the current query can be run again, and has not been.

@@ -351,6 +351,15 @@ impl Search {
         answer.inspect(|_| self.scope.window.release_kept())
     }
 
+    /// How much of its work it could [share](Self::run_together): the dimensions of all the tail's rows
+    /// that pass its filter, if it ranks by distance. That filter is evaluated only once.
+    pub fn sharable_numbers(&mut self) -> Result<u64, ReadError> {
+        match &mut self.work {
+            Work::Nearest(search, _) => Ok(search.tail_numbers(&self.scope)?),
+            _ => Ok(0),
+        }
+    }
+
     /// [Runs](Self::run) each of `searches` with its reader. Those that rank by distance share one
     /// pass over the chunks that their tails have in common, which pays when a tail is too large
     /// for the processor's cache. They need not have the same snapshot.

@@ -15,6 +15,7 @@ use super::parallel;
 use super::rows::{Place, Ranked, rank};
 use super::scope::Scope;
 use crate::filter::{Matches, SegmentFilter};
+use crate::predicate::Prepared;
 use crate::segment::LiveSegment;
 use crate::tail::TailMatches;
 use crate::{Chunk, Round, Snapshot, bitmap};
@@ -102,6 +103,14 @@ impl ByDistance {
         self.with_parts(scope, reader, Nearest::search_segments)
     }
 
+    /// The dimensions of all the tail's rows that it must test.
+    pub fn tail_numbers(&mut self, scope: &Scope) -> Result<u64, Damaged> {
+        let Scope { snapshot, filter, .. } = scope;
+        let rows = selected(&mut self.tail, snapshot, filter.as_ref())?.count();
+        let dimensions = snapshot.schema().vector(self.attribute).map_or(0, |it| it.dimensions);
+        Ok(u64::from(rows) * u64::from(dimensions))
+    }
+
     /// Scans the tails of searches that are through their segments, in one pass.
     pub fn share_tails(searches: Vec<(&mut Self, &Snapshot)>) {
         let ready =
@@ -160,10 +169,7 @@ impl ByDistance {
             self.forks = None;
         }
         let segments = with_indexes(snapshot, self.attribute, of_any_kind(&matches))?;
-        let tail = match &mut self.tail {
-            Some(tail) => tail,
-            unset => unset.insert(snapshot.tail().select(filter.as_ref())?),
-        };
+        let tail = selected(&mut self.tail, snapshot, filter.as_ref())?;
         let masks = masks(tail, self.attribute, snapshot);
         let parts = Parts { segments: &segments, tail: &as_candidates(&masks) };
         step(&mut self.nearest, &parts, reader)
@@ -225,6 +231,18 @@ impl ByDistance {
             }
         }
     }
+}
+
+/// The tail's rows that pass `filter`, which are `kept` from the first call on.
+fn selected<'a>(
+    kept: &'a mut Option<TailMatches>,
+    snapshot: &Snapshot,
+    filter: Option<&Prepared>,
+) -> Result<&'a TailMatches, Damaged> {
+    Ok(match kept {
+        Some(tail) => tail,
+        unset => unset.insert(snapshot.tail().select(filter)?),
+    })
 }
 
 fn has_codes_in_bucket(snapshot: &Snapshot, attribute: VectorId, reader: &Reader) -> bool {
