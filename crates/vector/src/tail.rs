@@ -30,6 +30,8 @@ pub const ROTATION: Rotation = Rotation::Overlapping;
 const MAX_WINDOW_BYTES: usize = 512 << 10;
 /// Each prefilter is used on no fewer rows than this, which cost as much as preparing the query for it.
 const MIN_PREFILTER_ROWS: [usize; 2] = [48, 3];
+/// The coarse one spares the more the longer the vectors are. So fewer rows do, if they have this many numbers.
+const ENOUGH_COARSE_NUMBERS: usize = 48 * 256;
 /// So many codes of a window are loaded while the one before it is scanned.
 const PREFETCHED_ROWS: usize = 12;
 /// After the coarse prefilter has let most rows through, it is left out for this many windows.
@@ -77,6 +79,12 @@ impl TailVectors {
         }
         let center = Rotated::new(&frame.center, 1.0, fine);
         Ok(Self { vectors, dimensions, center, prefilters })
+    }
+
+    /// The fewest rows on which each prefilter is used.
+    fn least_rows(&self) -> [usize; 2] {
+        let [coarse, fine] = MIN_PREFILTER_ROWS;
+        [(ENOUGH_COARSE_NUMBERS / self.dimensions).clamp(fine, coarse), fine]
     }
 
     /// The ranges of rows in which it is scanned.
@@ -194,7 +202,7 @@ impl<'a> TailScan<'a> {
         self.rows.clear();
         // The tail is in memory, so this is never told to wait.
         list_range(candidates, window, &mut self.rows).map_err(Damaged::new)?;
-        let mut prefilters = chunk.prefilters.iter().zip(MIN_PREFILTER_ROWS);
+        let mut prefilters = chunk.prefilters.iter().zip(chunk.least_rows());
         match prefilters.find(|(_, least_rows)| self.rows.len() >= *least_rows) {
             Some((codes, _)) => {
                 prefetch(&chunk.center.values[..]);
@@ -212,14 +220,14 @@ impl<'a> TailScan<'a> {
             best.offer(part, row, &chunk.vectors[row as usize].0)?;
         }
         let [coarse, fine] = &chunk.prefilters;
-        let before = self.rows.len();
-        if before >= MIN_PREFILTER_ROWS[0] && self.windows_to_skip == 0 {
+        let (before, [least_for_coarse, least_for_fine]) = (self.rows.len(), chunk.least_rows());
+        if before >= least_for_coarse && self.windows_to_skip == 0 {
             self.prefilter(part, chunk, coarse, best);
             self.windows_to_skip = if 2 * self.rows.len() > before { SKIPPED_WINDOWS } else { 0 };
         } else {
             self.windows_to_skip = self.windows_to_skip.saturating_sub(1);
         }
-        if self.rows.len() < MIN_PREFILTER_ROWS[1] {
+        if self.rows.len() < least_for_fine {
             self.rows.iter().for_each(|&row| prefetch(chunk.vectors[row as usize].0.as_bytes()));
             return self
                 .rows
