@@ -22,6 +22,7 @@ use crate::{
 const MAX_BLOCK_MAPS: usize = 64;
 /// Most namespaces need no more than these, so room for the rest is made only on demand.
 const FIRST_BLOCK_MAPS: usize = 8;
+const OTHER_BLOCK_MAPS: usize = MAX_BLOCK_MAPS - FIRST_BLOCK_MAPS;
 
 /// What a record costs beyond its bytes: to keep track of, and to read if no neighbour is read too.
 const RECORD_COST_BYTES: u64 = 256;
@@ -246,9 +247,13 @@ impl Reader {
     #[inline]
     fn outline(&self, object: ObjectId) -> Option<&Outline> {
         let BlockMaps { first, rest } = &*self.block_maps;
-        let rest = || rest.get_or_init(|| vec![OnceCell::new(); MAX_BLOCK_MAPS - FIRST_BLOCK_MAPS]);
-        let found = self.block_map_among(first, object);
-        found.or_else(|| self.block_map_among(rest(), object)).map(|(_, outline)| outline)
+        let rest = || rest.get_or_init(|| vec![OnceCell::new(); OTHER_BLOCK_MAPS]);
+        let among_rest = || {
+            // Ids are random, so most objects find their cell at the first try.
+            let (before, after) = rest().split_at(object.0 as usize % OTHER_BLOCK_MAPS);
+            self.block_map_among(after, object).or_else(|| self.block_map_among(before, object))
+        };
+        self.block_map_among(first, object).or_else(among_rest).map(|(_, outline)| outline)
     }
 
     /// The cell of `object`, which takes the first free one if it has none yet.
