@@ -115,7 +115,7 @@ fn report(samples: &[Sample]) {
                 shown.iter().map(|sample| value(sample)).sum::<f64>() / shown.len() as f64
             };
             print!(
-                " | {:.3} {:6.1} {:5.0} {:5.0} {:3.0}",
+                " | {:.4} {:6.1} {:5.0} {:5.0} {:3.0}",
                 mean(|sample| sample.recall),
                 mean(|sample| 1e6 * sample.seconds),
                 mean(|sample| sample.counts.signs as f64 / 512.0),
