@@ -112,6 +112,17 @@ impl Hidden {
         Arc::make_mut(page).as_mut_slice()
     }
 
+    /// Starts to load the first page, as far as so many `rows` reach. Finding it takes two waits for memory, which
+    /// overlap if this is called for several parts in a row.
+    #[inline]
+    pub(crate) fn prefetch(&self, rows: u32) {
+        if self.count > 0
+            && let Some(page) = self.page(0)
+        {
+            freshet_vector::prefetch(&page[..bitmap::words_for(rows).min(PAGE_WORDS)]);
+        }
+    }
+
     /// Overwrites `words` with the live ones among `rows` rows, from `first_word` on.
     pub(crate) fn fill_live(&self, rows: u32, first_word: usize, words: &mut [u64]) {
         words.fill(u64::MAX);

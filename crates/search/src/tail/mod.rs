@@ -226,6 +226,7 @@ impl Tail {
         let mut words = vec![0; word_counts.sum()];
         let mut rest = words.as_mut_slice();
         for chunks in self.chunks.chunks(PREFETCHED_CHUNKS) {
+            chunks.iter().for_each(|live| live.hidden.prefetch(live.chunk.rows()));
             for &attribute in filter.map_or(&[][..], Prepared::prefetched) {
                 let columns = chunks.iter().map(|live| &live.chunk.indexes().columns);
                 TailColumns::prefetch(columns, Field::Attribute(attribute));
