@@ -146,6 +146,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [A shorter path from a request's first byte to its reply](short-path.md)
 - [Searching beside a follower's question](beside-the-proof.md)
 - [Five more ways to a cheaper query, which failed](flat-path.md)
+- [Queries of a namespace that is ingesting, and what is left of the headline](ingesting-namespaces.md)
 - [A burst of queries from another key](bursts.md)
 - [A long search uses idle cores](idle-cores.md)
 - [A query's cost outside its search](query-overhead.md)
