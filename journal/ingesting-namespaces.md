@@ -2,7 +2,7 @@
 
 ## The problem
 The headline takes 0.62 ms of CPU a query, against an aim of 0.5, and `matters` 1.63 against 1.0. In `casewise`, a query of the ingesting namespace [took 4 ms of search](hot-sets.md), with 41 segments and a tail of 27,000 rows.
-**Queries beside a large tail now have half the p99 or less, for 4 to 9% less CPU. The headline and `matters` gained nothing, and both aims are still missed.**
+**Beside a large tail, the p99 fell by 38 to 67%, and the CPU by 4 to 9%. The headline and `matters` have no such tail, and were not timed again. Both aims are still missed.**
 
 All runs had seven cores of a Zen 5 at a load of 45 to 90. Builds ran side by side over the same seconds, so compare only within a pair. The older build is `02939273`.
 
@@ -27,8 +27,10 @@ The indexer was killed as the warm-up began, so that the tail had about 24,000 t
 | After | 9.2; 50 | 4.09 | 2.3% |
 | Before | 9.2; 85 | 4.81 | |
 | After | 6.6; 28 | 4.61 | |
+| Before, with all rows in memory and 500 queries a second | 3.5; 15.4 | 2.65 | |
+| After | 2.9; 9.6 | 2.54 | |
 
-The CPU includes the writes and the audits. No answer was wrong, and no class had a recall under 0.998. The cores were crowded, which lengthens every wait, so expect less of a gain in latency on a quiet machine. It was not timed with the rows in memory, nor in `casewise` itself.
+The CPU includes the writes and the audits. No answer was wrong, and no class had a recall under 0.998. The cores were crowded, which lengthens every wait, so expect less of a gain in latency on a quiet machine. It was not timed in `casewise` itself.
 
 | Weighed | Why not |
 |---|---|
@@ -57,7 +59,7 @@ The lowest class had gone from 0.999 to 0.997. `search --mix 8500` has exact cou
 
 **It is the angle, and not the sieve.** That costs three true neighbours in 10,000, and spares a sixth of the rows that are read, which matters beyond memory. It stays, since the target of 0.95 allows 500. A `recall_target` from 0.98 up has the wider margins.
 
-The added GETs are [the reading back of the last entry](the-bill.md#why-the-headlines-gets-rose-from-427-a-second-to-601). Queries made 0.004 to 0.012 GETs each here, so they are not the cause.
+The added GETs are [the reading back of the last entry](the-bill.md#why-the-headlines-gets-rose-from-427-a-second-to-601).
 
 ## What is left
 **The headline.** A quarter of it took 0.50 ms a query on three nodes, and three tenths with larger namespaces 0.59 on two. In the second profile the vector kernels have 15% together, and no other module of ours has over 3.1%.
