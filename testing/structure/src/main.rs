@@ -25,8 +25,11 @@ type Imports = BTreeSet<(String, String)>;
 fn main() -> Result<ExitCode> {
     let mut crates: BTreeSet<String> = std::env::args().skip(1).collect();
     if crates.is_empty() {
-        for folder in std::fs::read_dir("crates")? {
-            crates.insert(folder?.file_name().to_string_lossy().into_owned());
+        for entry in std::fs::read_dir("crates")? {
+            let entry = entry?;
+            if entry.file_type()?.is_dir() {
+                crates.insert(entry.file_name().to_string_lossy().into_owned());
+            }
         }
     }
     let mut count = 0;
