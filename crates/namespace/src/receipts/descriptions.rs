@@ -44,6 +44,6 @@ pub(crate) fn restore(
     now: Age,
 ) -> Result<WriteOutcome, Error> {
     let Some(kept) = table.keyed(description_alias(key), now) else { return Ok(outcome) };
-    let description = decrypt_description(key, kept)?.ok_or(Error::Ambiguous)?;
+    let description = decrypt_description(key, &kept)?.ok_or(Error::Ambiguous)?;
     Ok(WriteOutcome { description: Some(description), ..outcome })
 }

@@ -144,7 +144,8 @@ fn judge_key(
     let alias = alias(key);
     // A token is bound to its request, whose hash may therefore be left out.
     let is_deferred = matches!(origin, KeyOrigin::Deferral { .. });
-    Ok(match table.keyed(key, now).or_else(|| table.keyed(alias, now)) {
+    let kept = table.keyed(key, now).or_else(|| table.keyed(alias, now));
+    Ok(match kept.as_deref() {
         None if table.numbered(alias, now).next().is_some() => {
             Verdict::Repeat(Err(key_was_refused()))
         }

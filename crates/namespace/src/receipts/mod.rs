@@ -4,6 +4,7 @@
 //! and records its [receipt](freshet_storage::receipts) in a [`table`]. A repeat that has no key must also show the
 //! [`presence`] of its client.
 
+mod compact_answer;
 pub(crate) mod descriptions;
 pub(crate) mod digesting;
 pub(crate) mod duplicates;

@@ -4,6 +4,7 @@
 //! by the *span* of time in which they were issued, and a span is dropped whole. That spares each
 //! receipt a place in a second index, by age.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -11,10 +12,12 @@ use freshet_model::Error;
 use freshet_storage::age::Age;
 use freshet_storage::receipts::{Effect, Gap, KeptAnswer, Kind, Receipt, RequestHash};
 
+use super::compact_answer::CompactAnswer;
 use super::identity::Identity;
 
 /// The memory for keys, and as much again for retry counts, so that neither crowds the other out.
-/// With the default window, that is enough for 4,600 keys and 11,000 counts a second.
+/// With the default window, that is enough for 4,600 of clients' own keys or 11,000 deferred writes a second,
+/// and for 11,000 counts.
 const MAX_BYTES: usize = 256 << 20;
 
 /// A look-up searches every span, and a receipt's memory is freed up to one span late.
@@ -26,6 +29,7 @@ type CountKey = ([u64; 2], u8);
 type Count = (Age, Option<Effect>);
 /// A B-tree's nodes are about two thirds full.
 const COUNT_BYTES: usize = size_of::<(CountKey, Count)>() * 3 / 2;
+const COMPACT_KEY_BYTES: usize = size_of::<(RequestHash, (Age, CompactAnswer))>() * 3 / 2;
 
 pub(crate) struct ReceiptTable {
     window: Duration,
@@ -39,7 +43,7 @@ pub(crate) struct ReceiptTable {
 
 #[derive(Default)]
 struct Span {
-    keys: BTreeMap<RequestHash, (Age, KeptAnswer)>,
+    keys: BTreeMap<RequestHash, (Age, CompactAnswer)>,
     key_bytes: usize,
     counts: BTreeMap<CountKey, Count>,
     /// 32 bits of each hash in those two. Nearly every look-up finds nothing, and in a busy namespace it
@@ -79,9 +83,9 @@ impl ReceiptTable {
     }
 
     /// What became of the latest request under this key.
-    pub fn keyed(&self, key: RequestHash, now: Age) -> Option<&KeptAnswer> {
+    pub fn keyed(&self, key: RequestHash, now: Age) -> Option<Cow<'_, KeptAnswer>> {
         let (issued, answer) = self.spans_with(key).rev().find_map(|span| span.keys.get(&key))?;
-        (!self.is_expired(*issued, now)).then_some(answer)
+        (!self.is_expired(*issued, now)).then(|| answer.expand())
     }
 
     /// The spans that may have a receipt under `hash`.
@@ -143,9 +147,13 @@ impl ReceiptTable {
         match kind {
             Kind::Keyed { key, answer } => {
                 if span.keys.get(&key).is_none_or(|(known, _)| *known < issued) {
+                    let answer = CompactAnswer::new(answer);
+                    span.key_bytes += match answer {
+                        CompactAnswer::Counts { .. } => COMPACT_KEY_BYTES,
+                        CompactAnswer::Whole(_) => bytes,
+                    };
                     span.keys.insert(key, (issued, answer));
                     span.prints.insert(print_of(key));
-                    span.key_bytes += bytes;
                 }
             }
             Kind::Numbered { request, retry_count, effect } => {
@@ -210,6 +218,21 @@ mod tests {
         assert_eq!(table.check_room(NUMBERED), Ok(()));
         table.expire(Age(WINDOW + WINDOW / SPANS_PER_WINDOW));
         assert_eq!(table.check_room(KEYED), Ok(()));
+    }
+
+    #[test]
+    fn there_is_room_for_twice_the_reference_rate_of_deferred_writes() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        let upserted = Some(Affected { rows: 3, ids: Vec::new() });
+        let answer = Ok(WriteOutcome { upserted, ..WriteOutcome::default() });
+        let answer = KeptAnswer::Plain { request: RequestHash::DEFERRED, answer };
+        for key in (0..8_000).map(RequestHash) {
+            let kind = Kind::Keyed { key, answer: answer.clone() };
+            table.remember(Receipt { issued: Age::default(), kind });
+        }
+        assert_eq!(table.keyed(RequestHash(7), Age::default()).as_deref(), Some(&answer));
+        let seconds_held = (WINDOW + WINDOW / SPANS_PER_WINDOW).as_secs();
+        assert!(table.bytes() * seconds_held < MAX_BYTES as u64);
     }
 
     #[test]
