@@ -31,7 +31,7 @@ The headline's busiest namespace reaches that within its second, so nothing chan
 A hundred of those PUTs are the log, at the nodes' [budget](put-budget.md). What the longer tail costs a query was not measured. Half of the reference load filled the four cores, and those runs were void.
 
 **No benchmark runs for long enough to see receipts expire.** From its fifth minute a busy namespace swaps its head once more for each fold: a story counted 37 swaps for 17 folds.
-[A patch](prototypes/receipts-expire-with-folds.patch) has them go with the next fold. It would save about $100 of the reference bill.
+They now go with the next fold, unless they hold ids, writes have stopped, or ten seconds have passed. By estimate that saves $100 of the reference bill.
 
 ## Lone writes
 

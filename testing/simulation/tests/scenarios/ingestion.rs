@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use freshet_storage::head::Head;
+
 use super::*;
 
 /// A full fold is a quarter of this.
@@ -142,4 +144,27 @@ fn folds_that_wait_behind_a_failed_one_bring_nothing_back_after_a_deletion() {
         client.await_index(NAME).await;
         client.perform(NAME, READ).await;
     });
+}
+
+#[test]
+fn a_busy_namespace_drops_its_expired_receipts_with_its_folds() {
+    tell(
+        |plan| (small_backlog(plan), plan.settings.idempotency_window = ms(20_000)).0,
+        async |client| {
+            let ((owner, _), storage) = (create(client).await, &client.fleet.world.storage);
+            // Merges would swap the head too.
+            let _stall = client.fleet.world.hold_downloads(INDEXER);
+            let head = || Head::decode(&storage.read(&format!("heads/{NAME}")).unwrap()).unwrap();
+            write_steadily(client, owner, 0..100).await;
+            let before = head();
+            write_steadily(client, owner, 100..200).await;
+            let after = head();
+            let swaps = (after.revision - before.revision) as usize;
+            let folds = after.segments().len() - before.segments().len();
+            // Receipts are looked through for a digest once in each window, which takes a swap.
+            assert!(folds > 10 && swaps <= folds + 3, "{swaps} swaps for {folds} folds");
+            let kept = after.receipts.len();
+            assert!((1..folds).contains(&kept), "{kept} objects of receipts");
+        },
+    );
 }

@@ -13,6 +13,7 @@ mod merge;
 mod policy;
 mod publish;
 mod publisher;
+mod running;
 mod schedule;
 mod tombstones;
 #[cfg(test)]

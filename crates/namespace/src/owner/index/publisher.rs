@@ -13,7 +13,7 @@ use std::time::Duration;
 use freshet_bucket::Bucket;
 use freshet_cluster::{Incarnation, Role};
 use freshet_format::ObjectId;
-use freshet_host::{Instant, Lane, Task};
+use freshet_host::{Instant, Lane};
 use freshet_model::Error;
 use freshet_search::Snapshot;
 use freshet_storage::errors::unreachable;
@@ -25,7 +25,7 @@ use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
 use freshet_storage::receipts::Receipt;
 use freshet_storage::retention::purging::{PurgeRequest, Purging};
-use futures::future::{MaybeDone, OptionFuture, maybe_done};
+use futures::future::{OptionFuture, maybe_done};
 use tokio::sync::watch;
 
 use super::dispatch::Product;
@@ -33,6 +33,7 @@ use super::fold::Pace;
 use super::merge::{Merge, merge_limit_bytes};
 use super::policy::{self, Shape};
 use super::publish::{Finished, Replaces, publish};
+use super::running::{Running, folds_before_gap};
 use super::schedule::{Facts, JobKind, NewJob, Plan, Schedule};
 use super::tombstones::KeptFor;
 use crate::owner::collect::Collector;
@@ -119,15 +120,6 @@ struct Publisher {
     hastened: watch::Receiver<i64>,
 }
 
-/// A job. Dropping it cancels the job, and abandons its segment.
-struct Running {
-    replaces: Replaces,
-    times_out_at: Instant,
-    /// For a merge that is not urgent: from when a purge no longer waits for it, but has it sent anew.
-    gives_way_at: Option<Instant>,
-    result: MaybeDone<Task<Result<Finished, JobError>>>,
-}
-
 /// What the publisher does after a step.
 enum Next {
     /// Something has changed, so more may be due.
@@ -179,7 +171,7 @@ impl Publisher {
         self.schedule.note_search_time(self.tenure.replica.usage().search_time(), now);
         let backlog_limit_bytes = self.tenure.backlog.lock().limit_bytes();
         let indexed_to = state.position_after(0);
-        let (running_folds, gap_end) = self.folds_before_gap(&state);
+        let (running_folds, gap_end) = folds_before_gap(&self.folds, &state);
         self.schedule.fill_gap_until(gap_end);
         let running = || self.merges.iter().map(|job| &job.replaces);
         let merges = running().filter_map(|replaces| match replaces {
@@ -208,7 +200,7 @@ impl Publisher {
             });
         jobs.into_iter().for_each(|job| self.start(job, &state, &purging, merge_limit_bytes));
         self.folds.sort_by_key(Running::first);
-        let (gapless, next_gap_end) = self.folds_before_gap(&state);
+        let (gapless, next_gap_end) = folds_before_gap(&self.folds, &state);
         // While there is a tail, its fold will bring the head up to date.
         let dates = purging.dates_of(&state.documents.with_hidden_rows(), wall_time);
         let is_head_behind =
@@ -216,32 +208,20 @@ impl Publisher {
         drop(state);
         let (finished, any_failed) = self.take_finished(now, indexed_to, gapless.len());
         self.tenure.digest_first(&mut expired_receipts, undigested);
-        let has_news = !finished.is_empty() || !expired_receipts.is_empty();
+        let expired = receipts.iter().filter(|it| expired_receipts.contains(&it.object));
+        let drop_by = expired.map(|it| self.schedule.drop_by(it, is_retiring)).min();
+        let has_news = !finished.is_empty() || drop_by.is_some_and(|time| time <= now);
         if !has_news && indexed_request.is_none() && !is_head_behind {
             return Ok(if any_failed || next_gap_end != gap_end {
                 Next::Step
             } else {
-                Next::Wait(alarm.into_iter().chain(expiry).min())
+                Next::Wait(alarm.into_iter().chain(expiry).chain(drop_by).min())
             });
         }
         let finished = (finished, self.replacements);
         publish(&self.tenure, &self.collector, finished, &expired_receipts, indexed_request)
             .await?;
         Ok(Next::Step)
-    }
-
-    /// How many entries each fold has up to the first gap, and where in the tail that ends.
-    fn folds_before_gap(&self, state: &State) -> (Vec<usize>, Option<usize>) {
-        let (mut counts, mut folded) = (Vec::new(), 0);
-        for fold in &self.folds {
-            if fold.first() != Some(state.position_after(folded)) {
-                let gap_end = state.tail.partition_point(|it| Some(it.position) < fold.first());
-                return (counts, Some(gap_end));
-            }
-            counts.push(fold.entries());
-            folded += fold.entries();
-        }
-        (counts, None)
     }
 
     fn decide_on_late_folds(&mut self, now: Instant) {
@@ -492,41 +472,5 @@ impl Publisher {
             tracing::error!(namespace = %self.tenure.name, ?kind, ?time, "a job is set aside");
             metrics::counter!("freshet_set_aside_total", "what" => "job").increment(1);
         }
-    }
-}
-
-impl Running {
-    /// `None` if no indexer is involved.
-    fn kind(&self) -> Option<JobKind> {
-        match self.replaces {
-            Replaces::Entries { .. } => Some(JobKind::Fold),
-            Replaces::Segments { .. } => Some(JobKind::Merge),
-            Replaces::Checkpoint { .. } | Replaces::PurgeRequest => None,
-        }
-    }
-
-    fn is_done(&self) -> bool {
-        matches!(self.result, MaybeDone::Done(_))
-    }
-
-    fn has_failed(&self) -> bool {
-        matches!(self.result, MaybeDone::Done(Err(_)))
-    }
-
-    /// Where it begins, if it is a fold.
-    fn first(&self) -> Option<Position> {
-        if let Replaces::Entries { first, .. } = self.replaces { Some(first) } else { None }
-    }
-
-    /// How many of the tail's entries it folds.
-    fn entries(&self) -> usize {
-        match self.replaces {
-            Replaces::Entries { count, .. } => count,
-            Replaces::Segments { .. } | Replaces::Checkpoint { .. } | Replaces::PurgeRequest => 0,
-        }
-    }
-
-    fn merges(&self, segment: ObjectId) -> bool {
-        matches!(&self.replaces, Replaces::Segments { inputs, .. } if inputs.contains(&segment))
     }
 }

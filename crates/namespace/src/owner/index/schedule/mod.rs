@@ -28,6 +28,9 @@ const MAX_MERGES: usize = 5;
 /// How much a namespace is searched is judged over at least this time.
 const SEARCH_TIME_SPAN: Duration = Duration::from_secs(1);
 
+/// The longest that expired receipts wait for a fold's swap of the head. A steady trickle is folded as often.
+const MAX_WAIT_OF_EXPIRED: Duration = Duration::from_secs(10);
+
 /// The pause after a job has failed.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(3));
 
@@ -192,6 +195,15 @@ impl Schedule {
             }
         }
         plan
+    }
+
+    /// When expired receipts get a swap of the head for themselves. While a namespace is being written they expire as
+    /// often as folds end, which would double its swaps. So unless a purge may be waiting for them, they go with a fold.
+    pub fn drop_by(&self, expired: &ReceiptsInfo, is_retiring: bool) -> Instant {
+        if is_retiring || !expired.holds_no_ids {
+            return self.expiry(expired);
+        }
+        (self.last_write + QUIET_AFTER).min(self.expiry(expired) + MAX_WAIT_OF_EXPIRED)
     }
 
     /// Takes in all the time that searches have taken so far.
