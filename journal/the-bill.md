@@ -32,6 +32,7 @@ A hundred of those PUTs are the log, at the nodes' [budget](put-budget.md). What
 
 **No benchmark runs for long enough to see receipts expire.** From its fifth minute a busy namespace swaps its head once more for each fold: a story counted 37 swaps for 17 folds.
 They now go with the next fold, unless they hold ids, writes have stopped, or ten seconds have passed. By estimate that saves $100 of the reference bill.
+The story now allows three swaps beyond its folds. It first counted PUTs, and so took the bucket's hedges for swaps, as the 37 did in part. It now goes by the head's revision.
 
 ## Lone writes
 
@@ -50,6 +51,7 @@ A node that is over its [budget of folds](late-folds.md) now merges segments und
 |---|--:|---|
 | Fold only once the receipt has expired | 3 | The manual promises a fold within two minutes, and a receipt lasts five |
 | Let an indexer upload under its owner's marker | 1.3 | It cannot tell for how long its job was on the way. That needs the owner to name a time on the indexer's clock |
+| Drop expired receipts with the release of an idle namespace | 2 | A release would then leave garbage, and need its marker for longer |
 | Small receipts in the head | 1 | A new stored form |
 
 ## The reference deployment
