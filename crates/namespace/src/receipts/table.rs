@@ -16,7 +16,7 @@ use super::compact_answer::CompactAnswer;
 use super::identity::Identity;
 
 /// The memory for keys, and as much again for retry counts, so that neither crowds the other out.
-/// With the default window, that is enough for 4,600 of clients' own keys or 11,000 deferred writes a second,
+/// With the default window, that is enough for 4,200 of clients' own keys or 11,000 deferred writes a second,
 /// and for 11,000 counts.
 const MAX_BYTES: usize = 256 << 20;
 
