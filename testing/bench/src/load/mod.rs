@@ -170,7 +170,8 @@ fn default_threads(streams: &[Stream], target: &Target, resends: u8) -> usize {
         Work::Writes { mean_rows, .. } => stream.rate * (mean_rows / 10.0).max(1.0),
     };
     let width = (target.data.dimensions() as f64 / 256.0).max(1.0);
-    let total = streams.iter().map(cost).sum::<f64>() * width / target.shard.count as f64;
+    let own_cost = |stream: &Stream| cost(stream) * stream.popularity.share_of(target.shard);
+    let total = streams.iter().map(own_cost).sum::<f64>() * width;
     let total = total * f64::from(resends.saturating_add(1));
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     ((total / ROWS_AND_QUERIES_PER_THREAD).ceil() as usize).min(cores)

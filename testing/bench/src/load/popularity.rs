@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
+use crate::target::Shard;
+
 pub enum Popularity {
     /// Each of these has a weight.
     Weighted {
@@ -49,6 +51,20 @@ impl Popularity {
         1.0 / (0..namespaces).map(|namespace| weight(namespace, exponent)).sum::<f64>()
     }
 
+    /// About what share of the requests falls on the namespaces of `shard`.
+    pub(super) fn share_of(&self, shard: Shard) -> f64 {
+        match self {
+            Self::Weighted { namespaces, sums } => {
+                let earlier = std::iter::once(&0.0).chain(sums);
+                let weights = sums.iter().zip(earlier).map(|(sum, earlier)| sum - earlier);
+                let own = weights.zip(namespaces).filter(|(_, namespace)| shard.owns(**namespace));
+                own.map(|(weight, _)| weight).sum::<f64>() / sums.last().unwrap_or(&1.0)
+            }
+            Self::Stepped { inner, .. } => inner.share_of(shard),
+            Self::Shifting { .. } | Self::OnceEach { .. } => 1.0 / shard.count as f64,
+        }
+    }
+
     pub(super) fn choose(&self, elapsed_seconds: f64, rng: &mut SmallRng) -> Option<usize> {
         match self {
             Self::Weighted { namespaces, sums } => {
@@ -72,4 +88,19 @@ impl Popularity {
 
 fn weight(namespace: usize, exponent: f64) -> f64 {
     ((namespace + 1) as f64).powf(-exponent)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shard_of_the_busiest_namespace_has_all_of_its_requests() {
+        let shares = |popularity: Popularity| {
+            [0, 1].map(|index| (100.0 * popularity.share_of(Shard { index, count: 2 })).round())
+        };
+        assert_eq!(shares(Popularity::only(0)), [100.0, 0.0]);
+        assert_eq!(shares(Popularity::zipf(0..3, 1.0)), [73.0, 27.0]);
+        assert_eq!(shares(Popularity::evenly(Vec::new())), [0.0, 0.0]);
+    }
 }
