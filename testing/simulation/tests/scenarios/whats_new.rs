@@ -10,8 +10,10 @@ use freshet_model::request::format_datetime;
 use freshet_storage::list::list_all;
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::put_marker;
+use futures::FutureExt;
 use serde_json::{Value, json};
 
+use super::backup_stores::Operator;
 use super::*;
 
 /// The ids of the rows of `name` that were written after `cursor`, and the next cursor.
@@ -363,11 +365,18 @@ fn a_following_backup_that_keeps_losing_the_race_with_collection_reports_no_fail
         |_| {},
         async |client| {
             let (_, other) = create(client).await;
-            let site = archive_on(client, other);
+            let mut site = archive_on(client, other);
+            // An image is stored before its entries are read, which are folded and collected meanwhile.
+            let store_slowly = |verb, key: &str, _| {
+                let is_slow = verb == Verb::Put && key.contains("/image-");
+                sleep(ms(if is_slow { 2_500 } else { 0 })).map(Ok).boxed()
+            };
+            site.0.bucket = Operator::new(client).front(&site.0.bucket, Box::new(store_slowly));
             while_following(&site, None, async {
                 sleep(ms(20_000)).await;
                 for score in 0..100 {
                     client.perform(NAME, upsert(client, 0..20, score)).await;
+                    sleep(ms(300)).await;
                 }
                 sleep(ms(40_000)).await;
             })
