@@ -2,7 +2,7 @@
 //!
 //! A query needs a few dozen rows from all over a segment. If their blocks are in memory it borrows
 //! them, and otherwise it asks for just their records. Since the two records of a row are
-//! neighbours, one read brings both. `docs/internals/segments.md` has the layout.
+//! neighbours, one read brings both. `crates/search/README.md` has the layout.
 //!
 //! A block starts with the *ends* of its rows. The same numbers are repeated in small pages among
 //! the segment's indexes, so that a row can be located without its block.

@@ -2,7 +2,7 @@
 //!
 //! A segment is a run of blocks that ends with its directory. Rows are numbered in the order of
 //! their first vectors' clusters. Opening checks the directory so thoroughly that no later use of it
-//! can go out of bounds; what blocks hold is checked as it is used. `docs/internals/segments.md` has the layout.
+//! can go out of bounds; what blocks hold is checked as it is used. `crates/search/README.md` has the layout.
 
 mod build;
 mod fold;
