@@ -46,7 +46,7 @@ use crate::receipts::descriptions;
 use crate::receipts::duplicates::Verdict;
 use crate::receipts::identity::Identity;
 use crate::receipts::ledger::Issued;
-use crate::replica::Update;
+use crate::replica::{Freshness, Update};
 use crate::state::{Documents, State};
 
 enum Change {
