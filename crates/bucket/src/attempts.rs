@@ -368,6 +368,7 @@ where
         let is_futile = match cause {
             // The rate pays for it, in place of the budget.
             Cause::Retry if is_bound && self.outstanding.is_empty() => return true,
+            Cause::Hedge { .. } | Cause::Hang if throttle.is_in_line(self.last_sent, now) => true,
             // On a busy link, bytes that arrive slowly are taking turns with others. So would a copy.
             Cause::Hedge { .. } => is_bound || self.received_bytes > 0 && queue.is_busy(),
             Cause::Retry | Cause::Hang => !throttle.allows_another(self.key, now),

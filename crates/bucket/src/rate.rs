@@ -63,6 +63,8 @@ const QUEUEING: Duration = Duration::from_millis(250);
 /// A queue stands after so many of those in a row. A stall at either end, or one burst, makes only a few.
 const LATE_ROUNDS: u32 = 5;
 const LATE_ROUNDS_AGAIN: u32 = 2;
+/// A round with such a delay counts twice, or calls would run out of time before the queue is seen.
+const VERY_LATE: Duration = Duration::from_secs(2);
 /// A queue that does not come again may have been a burst's, so the rate then grows quickly.
 const QUEUES_RECUR_WITHIN: Duration = Duration::from_secs(15);
 const GROWTH_AFTER_ONE_QUEUE: f64 = 0.4;
@@ -143,6 +145,8 @@ pub(crate) struct Rate {
     /// What a small request takes when it does not queue.
     usual_delay: Option<Duration>,
     late_rounds: u32,
+    /// When the newest small request was sent that has been answered, and how long it took.
+    newest_answered: (Instant, Duration),
     queue: Option<Standing>,
     drained_at: Option<Instant>,
 }
@@ -165,6 +169,7 @@ impl Rate {
             round: Round::new(Instant::default()),
             usual_delay: None,
             late_rounds: 0,
+            newest_answered: Default::default(),
             queue: None,
             drained_at: None,
         }
@@ -182,6 +187,17 @@ impl Rate {
     /// Whether a queue may be forming, though it is too soon to cut.
     pub fn is_late(&self) -> bool {
         self.late_rounds >= LATE_ROUNDS_AGAIN
+    }
+
+    /// Whether a request that was `sent` then seems to wait in the store's queue: those ahead of it come late, and
+    /// none has overtaken it. One answer shows that, where a cut takes several rounds.
+    pub fn is_in_line(&self, sent: Instant) -> bool {
+        let (newest, delay) = self.newest_answered;
+        newest <= sent && self.is_long(delay)
+    }
+
+    fn is_long(&self, delay: Duration) -> bool {
+        self.usual_delay.is_some_and(|usual| delay > 2 * usual + QUEUEING)
     }
 
     pub fn last_answer(&self) -> Instant {
@@ -239,6 +255,9 @@ impl Rate {
     pub fn note_answer(&mut self, is_small: bool, sent: Instant, now: Instant) {
         self.answered.add(1.0, now);
         self.note_outcome(false, sent);
+        if is_small && sent >= self.newest_answered.0 {
+            self.newest_answered = (sent, now - sent);
+        }
         let round = &mut self.round;
         if !is_small || self.queue.is_some() && sent < round.began {
             return;
@@ -268,11 +287,11 @@ impl Rate {
     }
 
     fn end_round(&mut self, delay: Duration, now: Instant) {
-        let usual = self.usual_delay.map_or(delay, |usual| usual.min(delay));
-        self.usual_delay = Some(usual);
+        self.usual_delay = Some(self.usual_delay.map_or(delay, |usual| usual.min(delay)));
         let before = self.queue.take();
-        let is_late = delay > 2 * usual + QUEUEING;
-        self.late_rounds = if is_late { self.late_rounds.saturating_add(1) } else { 0 };
+        let is_late = self.is_long(delay);
+        let weight = if delay >= VERY_LATE { 2 } else { 1 };
+        self.late_rounds = if is_late { self.late_rounds.saturating_add(weight) } else { 0 };
         let needed = if self.has_had_queue(now) { LATE_ROUNDS_AGAIN } else { LATE_ROUNDS };
         match (is_late, before) {
             (false, None) => return self.grow(now),

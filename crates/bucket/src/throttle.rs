@@ -154,6 +154,12 @@ impl Throttle {
         state.price(key, now).is_none() || !is_queued && state.pause(now) < BURST
     }
 
+    /// Whether a request that was `sent` then waits in a queue that moves. A copy would only wait behind it.
+    pub fn is_in_line(&self, sent: Instant, now: Instant) -> bool {
+        let rate = &self.0.lock().rate;
+        rate.is_in_line(sent) && now < rate.last_answer() + DOWN_AFTER
+    }
+
     /// How long a request for any key would wait, if no more urgent one came meanwhile.
     pub fn wait(&self, priority: Priority, now: Instant) -> Duration {
         let state = self.lock(now);

@@ -257,3 +257,28 @@ async fn a_folder_that_is_throttled_holds_up_no_other() {
     assert!(reads > 195 && !buckets[0].is_throttled(), "{reads}");
     assert!(take(&store.gets) < reads * 20 + 4_000, "the folder is hardly asked");
 }
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_wait_in_the_stores_queue_are_not_sent_again() {
+    let (store, buckets) = calm_start(1).await;
+    limit(&store, 100, true);
+    let reads = join_all((0..350).map(|_| buckets[0].get("key"))).await;
+    let asked = take(&store.gets);
+    println!("350 reads and those of the roster made {asked} requests");
+    assert!(reads.iter().all(Result::is_ok) && asked < 420, "{asked}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_lost_among_late_ones_is_sent_again() {
+    let (store, buckets) = calm_start(1).await;
+    let late = |_: &Host| Fate::Takes(ms(800));
+    store.weather(late);
+    store.host.sleep(ms(1_100)).await;
+    store.weather(|_| Fate::Takes(ms(60_000)));
+    let mend = async {
+        store.host.sleep(ms(1)).await;
+        store.weather(late);
+    };
+    let ((read, took), ()) = tokio::join!(store.timed(buckets[0].get("key")), mend);
+    assert!(read.is_ok() && took < ms(2_500), "{took:?}");
+}
