@@ -374,7 +374,9 @@ where
             Cause::Retry | Cause::Hang => !throttle.allows_another(self.key, now),
         };
         let bytes = self.progress.size_bytes();
-        !is_futile && resends.lock().take(cause, self.kind.is_vital(), bytes, now)
+        // While nothing at all is answered, a few copies find the outage's end as soon as a copy of each would.
+        let is_vital = self.kind.is_vital() && !(cause == Cause::Hang && throttle.is_gone(now));
+        !is_futile && resends.lock().take(cause, is_vital, bytes, now)
     }
 
     /// For the first attempt, or a retry with nothing outstanding.

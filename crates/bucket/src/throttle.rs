@@ -30,6 +30,8 @@ const MAX_FOLDERS: usize = 4096;
 const BURST: Duration = Duration::from_millis(100);
 /// A store that has served nothing for this long is not throttling, but down.
 const DOWN_AFTER: Duration = Duration::from_secs(2);
+/// After this long, no queue explains its silence.
+const GONE_AFTER: Duration = Duration::from_secs(6);
 /// The roster is read several times in this long.
 const OBJECTING_FOR: Duration = Duration::from_secs(1);
 /// Requests go in bunches, up to this far apart. A store gives each turn that it earns to whoever asks next, so a
@@ -131,7 +133,12 @@ impl Throttle {
     pub fn is_objecting(&self, now: Instant) -> bool {
         let state = self.0.lock();
         let is_recent = !state.bound.is_empty() && now < state.last_objection + OBJECTING_FOR;
-        is_recent && now < state.rate.last_answer() + 3 * DOWN_AFTER
+        is_recent && now < state.rate.last_answer() + GONE_AFTER
+    }
+
+    /// Whether the store has answered nothing for some seconds.
+    pub fn is_gone(&self, now: Instant) -> bool {
+        now >= self.0.lock().rate.last_answer() + GONE_AFTER
     }
 
     pub fn is_late(&self) -> bool {

@@ -282,3 +282,21 @@ async fn a_request_that_is_lost_among_late_ones_is_sent_again() {
     let ((read, took), ()) = tokio::join!(store.timed(buckets[0].get("key")), mend);
     assert!(read.is_ok() && took < ms(2_500), "{took:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn in_a_long_outage_few_calls_are_copied_and_all_end_soon_after_it() {
+    let (store, buckets) = calm_start(1).await;
+    store.weather(|_| Fate::Takes(ms(600_000)));
+    let persist = async |_| while buckets[0].get("key").await.is_err() {};
+    let outage = async {
+        store.host.sleep(ms(12_000)).await;
+        take(&store.gets);
+        store.host.sleep(ms(20_000)).await;
+        store.weather(|host| Fate::Takes(usual_time(host)));
+        (take(&store.gets) / 20, store.host.now())
+    };
+    let (_, (per_second, ended)) = tokio::join!(join_all((0..400).map(persist)), outage);
+    let took = store.host.now() - ended;
+    println!("400 calls in an outage: {per_second} requests a second, and {took:?} to end");
+    assert!(per_second < 160 && took < ms(2_000));
+}
