@@ -55,7 +55,7 @@ So the share of all queries is that of the cached ones. Each row is one run. "Be
 | The bucket takes 1-2 s, for 30 s | Out for 29 s; 4,000 refused | 0 of 43,000 | 9; 79 ms | 0 s |
 | It is cut off for 60 s | 59,364 refused | 0 of 73,000 | 15; 43 ms | 0 s |
 
-Half an hour has run only in the simulation. The nodes took about half as much CPU again in the outage as with a slow bucket, probably for the refused writes and their resends. That was not profiled.
+[Later runs](recoveries.md) repeat these three times, and add half an hour. The nodes took about half as much CPU again in the outage as with a slow bucket. I had put that down to the refused writes, but they also sent [copies of requests that hung](throttling.md#copies-of-requests-that-wait).
 
 The same script's other faults ran once each, on that build. The last five had 400 queries and 200 writes a second. No answer was wrong, of 753,000.
 

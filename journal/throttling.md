@@ -96,6 +96,32 @@ twenty, so the fast one is never cut, and never bunches its requests. Whatever m
 
 None was kept. Processes probably have to tell one another their rates, which pings could carry.
 
+### Copies of requests that wait
+
+In [a dip that queues](recoveries.md), real processes asked for 1.39 times what was served. A count by cause, in a second run with 1.18, showed about 450 hedges, resends and their read-backs, and an excess of 460.
+Nodes took 2-3 s to see the queue. Indexers, which send five requests a second between jobs, took 4-6 s, and one of them began a job of 420 reads meanwhile.
+
+TCP's RACK takes a packet for lost only once a later one has arrived. The same holds here: if the newest request to be answered came late, and was sent before ours, then ours is in line.
+The last column is the worst delay of four processes at a limit of 180, from their twentieth second on, over 16 seeds. Its bound is 1.5 s.
+
+| Design | Requests for 350 reads that queue | Worst delay, s |
+|---|--:|--:|
+| Before | 655 | 1.0-1.2 |
+| No copy of a request that is in line | 408 | 1.0-1.8 |
+| That, but only until the rate is cut | 408 | 1.1-2.3 |
+| Copies are free only once the request has been overtaken, and otherwise come out of the budget | 448 | 1.2-5 |
+| The second and the fourth | 408 | 3.9-5 |
+| A round that is 2 s late counts twice | 655 | 1.1-1.2 |
+| **The second, and that** | 408 | 1.0-1.3 |
+| The second, and a round of 1 s counts twice and one of 2 s three times | 408 | 1.0-3.0 |
+| That, and the fourth | 408 | 1.1-1.2 |
+
+I had expected fewer copies to shorten that queue. But copies filled it to the 10 s at which the test's store refuses, and a refusal cuts the rate sooner than lateness does. So lateness had to count for more.
+**The first burst of those 800 callers still takes about 20 s to drain,** with any of these designs. The last row was as good as the chosen one, but its two halves each fail alone.
+
+**In an outage** the same free copies cost each node 300-440 requests a second, each on a new connection. After 6 s without any answer they now come out of the budget, which lets 50 a second through.
+The reads of the roster find the outage's end anyway, and then all are free again. 400 calls that hang make 123 requests a second, from 405, and end 1.1 s after the outage, from 1.2.
+
 ## Cheap takeovers
 The floor says how far the log goes. Reading 26 slots beyond it under both keys only guarded against a floor that had gone back
 *and* the loss of both keys of some entries.
