@@ -368,12 +368,15 @@ where
         let is_futile = match cause {
             // The rate pays for it, in place of the budget.
             Cause::Retry if is_bound && self.outstanding.is_empty() => return true,
+            Cause::Hedge { .. } | Cause::Hang if throttle.is_in_line(self.last_sent, now) => true,
             // On a busy link, bytes that arrive slowly are taking turns with others. So would a copy.
             Cause::Hedge { .. } => is_bound || self.received_bytes > 0 && queue.is_busy(),
             Cause::Retry | Cause::Hang => !throttle.allows_another(self.key, now),
         };
         let bytes = self.progress.size_bytes();
-        !is_futile && resends.lock().take(cause, self.kind.is_vital(), bytes, now)
+        // While nothing at all is answered, a few copies find the outage's end as soon as a copy of each would.
+        let is_vital = self.kind.is_vital() && !(cause == Cause::Hang && throttle.is_gone(now));
+        !is_futile && resends.lock().take(cause, is_vital, bytes, now)
     }
 
     /// For the first attempt, or a retry with nothing outstanding.

@@ -257,3 +257,46 @@ async fn a_folder_that_is_throttled_holds_up_no_other() {
     assert!(reads > 195 && !buckets[0].is_throttled(), "{reads}");
     assert!(take(&store.gets) < reads * 20 + 4_000, "the folder is hardly asked");
 }
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_wait_in_the_stores_queue_are_not_sent_again() {
+    let (store, buckets) = calm_start(1).await;
+    limit(&store, 100, true);
+    let reads = join_all((0..350).map(|_| buckets[0].get("key"))).await;
+    let asked = take(&store.gets);
+    println!("350 reads and those of the roster made {asked} requests");
+    assert!(reads.iter().all(Result::is_ok) && asked < 420, "{asked}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_lost_among_late_ones_is_sent_again() {
+    let (store, buckets) = calm_start(1).await;
+    let late = |_: &Host| Fate::Takes(ms(800));
+    store.weather(late);
+    store.host.sleep(ms(1_100)).await;
+    store.weather(|_| Fate::Takes(ms(60_000)));
+    let mend = async {
+        store.host.sleep(ms(1)).await;
+        store.weather(late);
+    };
+    let ((read, took), ()) = tokio::join!(store.timed(buckets[0].get("key")), mend);
+    assert!(read.is_ok() && took < ms(2_500), "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_long_outage_few_calls_are_copied_and_all_end_soon_after_it() {
+    let (store, buckets) = calm_start(1).await;
+    store.weather(|_| Fate::Takes(ms(600_000)));
+    let persist = async |_| while buckets[0].get("key").await.is_err() {};
+    let outage = async {
+        store.host.sleep(ms(12_000)).await;
+        take(&store.gets);
+        store.host.sleep(ms(20_000)).await;
+        store.weather(|host| Fate::Takes(usual_time(host)));
+        (take(&store.gets) / 20, store.host.now())
+    };
+    let (_, (per_second, ended)) = tokio::join!(join_all((0..400).map(persist)), outage);
+    let took = store.host.now() - ended;
+    println!("400 calls in an outage: {per_second} requests a second, and {took:?} to end");
+    assert!(per_second < 160 && took < ms(2_000));
+}
