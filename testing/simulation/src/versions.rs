@@ -43,9 +43,11 @@ pub(crate) fn in_segment(bytes: &[u8]) -> Versions {
     let (mut versions, mut last_place) = (Versions::new(), 0);
     for (place, mark) in wire::placed_marks(bytes) {
         // A record holds one mark, so it begins after the last one.
-        let mut starts = (last_place..place).rev().filter(|start| bytes[*start] == UINT);
-        let version =
-            starts.find_map(|start| decode(&bytes[start + 1..], mark.1, place - start - 1));
+        let starts = (last_place..place).filter(|start| bytes[*start] == UINT);
+        let readings =
+            starts.filter_map(|start| decode(&bytes[start + 1..], mark.1, place - start - 1));
+        // A cell's first bytes can pass for an id, and the next for one long cell that takes in several.
+        let version = readings.max_by_key(|(cells, _)| *cells).map(|(_, version)| version);
         let known = versions.entry(mark).or_default();
         *known = known.take().or(version);
         last_place = place;
@@ -53,11 +55,12 @@ pub(crate) fn in_segment(bytes: &[u8]) -> Versions {
     versions
 }
 
-/// The version, if `bytes` begin with `id` and then with ascending cells, one of which ends with the mark
-/// at `mark_place`.
-fn decode(bytes: &[u8], id: u64, mark_place: usize) -> Option<Version> {
+/// The count of cells and the version, if `bytes` begin with `id` and then with ascending cells, one of which
+/// ends with the mark at `mark_place`.
+fn decode(bytes: &[u8], id: u64, mark_place: usize) -> Option<(usize, Version)> {
     let (_, mut rest) = take_from_bytes::<u64>(bytes).ok().filter(|(found, _)| *found == id)?;
     let (mut last_attribute, mut numbers, mut has_mark) = (None, Vec::new(), false);
+    let mut cells = 0;
     while let Ok(((attribute, is_array, value), after)) = take_from_bytes::<(u16, bool, &[u8])>(rest)
         && Some(attribute) > last_attribute
         // Every value has a tag. The length of the next block can pass for a cell that has none.
@@ -72,7 +75,7 @@ fn decode(bytes: &[u8], id: u64, mark_place: usize) -> Option<Version> {
         };
         numbers.extend(number.filter(|_| !is_array));
         has_mark |= bytes.len() - after.len() == mark_place + wire::MARK_BYTES;
-        (last_attribute, rest) = (Some(attribute), after);
+        (last_attribute, rest, cells) = (Some(attribute), after, cells + 1);
     }
-    has_mark.then(|| Version::sorted(numbers))
+    has_mark.then(|| (cells, Version::sorted(numbers)))
 }
