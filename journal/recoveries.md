@@ -36,7 +36,15 @@ A full restart has little slack. Processes join 5-7 s after they start, evidence
 
 The cells are those seconds, and then the requests asked over those served while the fault lasted. The first three are under a limit of twice the usual rate.
 
-THROTTLED
+| Fault | `02939273` | With the fix: first run | Second | Third |
+|---|--:|--:|--:|--:|
+| A node is killed | 0; 1.03 | 0; 1.04 | 0; 1.07 | 0; 1.04 |
+| A dip to half for 10 s, refusing | 1; 1.09 | 0; 1.08 | 0; 1.16 | 2; 1.11 |
+| The same, queueing | 6; **1.39** | 7; 1.13 | 4; 1.12 | 5; 1.14 |
+| Half of the usual rate for 30 s | 0; 1.07 | 0; 1.06 | 0; 1.07 | 0; 1.07 |
+| Nine tenths | 0; 1.05 | 0; 1.03 | 0; 1.04 | 0; 1.04 |
+
+Only the third also has the fix for outages. It went on to a slow bucket, an outage and a doubled load, which took 2, 2 and **31 s**. Seeds and other tests shared its cores, at a low priority.
 
 The 1.39 was [a bug](bugs/copies_lengthen_the_stores_queue.md). Three more queueing dips ran to trace it, at a tenth of the queries and beside another cluster: 4 s and 1.18 before the fix, and 16 s and 1.10, and 4 s and 1.06, after it.
 The runs with the fix are of debug builds, since an optimised one did not finish in time.
@@ -48,7 +56,18 @@ The runs with the fix are of debug builds, since an optimised one did not finish
 The same cluster, load and checks, with a longer fault and percentiles over the whole of it. These had 200 queries and 20-50 writes a second, and **one core** for all nine or ten processes.
 Every namespace was cached, so the share of all queries is that of the cached ones. Any other would have been refused in an outage.
 
-LONG
+| The bucket | Build | Answered | p99, ms: usual; in the fault | Within twice the usual p99 | Writes under 2 s again, from its end |
+|---|---|--:|--:|--:|--:|
+| Gone for 30 minutes | `02939273` | All 360,201 | 14.5; **116** | 93.7% | 1.5 s |
+| Gone for 330 s | `02939273` | All 66,200 | not measured; 42 | | 0.3 s |
+| Half of the usual rate, for 180 s | `02939273` | All 36,200 | 14.5; 23 | | 4.4 s |
+| 1-2 s, for 150 s | Fixed, debug | All 30,199 | 84; 143 | 99.2% | 0.3 s |
+| Gone for 150 s | Fixed, debug | All 30,200 | 84; **388** | 95.5% | **5.4 s** |
+
+The last two shared their core with seeds, and say little of speed. At the end of the last, five processes took the starved emulator for a queue, and cut their rates. Counting very late rounds twice may have helped that along.
+
+One more outage ran at the full load, for 60 s, on the fixed debug build with five cores to itself and a machine's load of 24. All 73,000 queries were answered, and service was whole at once.
+The median second's p99 was 13 ms, against 7 before it, and the worst 374 against 89. The three runs of `02939273` had 70, 56 and 22 ms against 11, 6 and 9, but on a busier machine, so the fix's share of that is not known.
 
 - **The p99 misses its bound in an outage.** Nodes sent [a copy of each hanging request](throttling.md#copies-of-requests-that-wait) every second. At the full load a separate client saw 11 ms before, 22 with a slow bucket, and 19-66 in the outage.
   Refused writes also cost the clients five attempts each, and nearly all the slow queries on one core were those of the client that has the busy namespace.
