@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refuted.
+There are 720: 0 open, 2 partly fixed, 29 limit, 676 fixed, 11 withdrawn, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -77,6 +77,7 @@ There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refu
 | [feature_is_on_before_nodes_know](feature_is_on_before_nodes_know.md) | withdrawn | lost data | A deletion just after `format-6` was turned on could not be undone |
 | [folder_is_not_synced](folder_is_not_synced.md) | fixed | lost data | A backup or an erasure in a folder reported success before it was durable |
 | [folder_lock_on_nfs](folder_lock_on_nfs.md) | fixed | lost data | On NFS, a folder's conditional writes excluded only one machine's commands |
+| [following_trusts_its_listing](following_trusts_its_listing.md) | fixed | lost data | A following backup did not copy a deleted object again |
 | [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
 | [frozen_router](frozen_router.md) | fixed | lost data | A frozen node passed on the write that it held, which undid later acknowledged writes |
 | [frozen_while_joining](frozen_while_joining.md) | fixed | lost data | A node that was frozen while it joined passed on a write that it held, which undid a later delete |
@@ -161,6 +162,7 @@ There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refu
 | [wrong_clock_misdates_backup](wrong_clock_misdates_backup.md) | fixed | lost data | A wrong clock misdated a backup |
 | [absent_after_undelete](absent_after_undelete.md) | fixed | wrong answer | `as_of` said that a namespace had been deleted, at a time when it had been brought back |
 | [address_serves_another_key](address_serves_another_key.md) | fixed | wrong answer | A deferred change's address served another key, named no actor, and left a path prefix |
+| [admin_lists_no_tenants_copies](admin_lists_no_tenants_copies.md) | fixed | wrong answer | An admin key listed none of a tenant's copies |
 | [applied_write_told_not_found](applied_write_told_not_found.md) | fixed | wrong answer | A keyed resend got a 404, though its first attempt had been applied |
 | [as_of_misses_write_in_flight](as_of_misses_write_in_flight.md) | fixed | wrong answer | Two holds as of one time had different rows |
 | [at_falls_back_to_spared_backup](at_falls_back_to_spared_backup.md) | fixed | wrong answer | `--at` took an older backup in the place of one that was removed |
@@ -170,12 +172,14 @@ There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refu
 | [backup_misses_spare_behind_seals](backup_misses_spare_behind_seals.md) | fixed | wrong answer | Two more readers of the log missed an entry's spare key |
 | [backup_mixes_two_instants](backup_mixes_two_instants.md) | fixed | wrong answer | A backup had a write, but not a setting that was made before it |
 | [backup_tools_accept_a_mistyped_name](backup_tools_accept_a_mistyped_name.md) | fixed | wrong answer | A name that matched nothing was a success |
+| [bare_minus_zero_loses_its_sign](bare_minus_zero_loses_its_sign.md) | fixed | wrong answer | A `json` value of `-0` came back as `0` |
 | [blank_line_shifts_numbered_rows](blank_line_shifts_numbered_rows.md) | fixed | wrong answer | A null in a CSV file of one column shifted the ids of all later rows |
 | [borrowed_path_not_returned](borrowed_path_not_returned.md) | fixed | wrong answer | Across namespaces, a path was left out of the rows of those that did not declare it |
 | [busy_node](busy_node.md) | fixed | wrong answer | A busy node gave a new namespace a reduced effort |
 | [changed_queries](changed_queries.md) | fixed | wrong answer | After the queries changed, the next ones got the old ones' effort |
 | [copy_of_refused_deferral_is_applied](copy_of_refused_deferral_is_applied.md) | fixed | wrong answer | A late copy of a deferred call was applied after that call had been refused |
 | [copy_onto_itself](copy_onto_itself.md) | fixed | wrong answer | A namespace that was copied onto itself got back rows that were deleted meanwhile |
+| [copy_takes_undone_deletion](copy_takes_undone_deletion.md) | fixed | wrong answer | A copy's resend missed what was written between an undeletion and the next deletion |
 | [creation_stamp_moves](creation_stamp_moves.md) | fixed | wrong answer | A takeover just after a creation moved `created_at`, and `as_of` refused the first state |
 | [csv_list_of_codes_becomes_floats](csv_list_of_codes_becomes_floats.md) | fixed | wrong answer | DuckDB's list of strings `[1.10, 3.20]` was imported as floats |
 | [csv_list_of_codes_still_changes](csv_list_of_codes_still_changes.md) | fixed | wrong answer | A CSV list of codes such as `[008.45]` or `[12E3]` became floats |
@@ -350,6 +354,7 @@ There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refu
 | [refusal_is_stored_without_key](refusal_is_stored_without_key.md) | fixed | security | A refused first write's value was stored without the customer's key |
 | [rename_opens_inner_tenant](rename_opens_inner_tenant.md) | fixed | security | Handing a prefix over opened other tenants, and some passed unasked |
 | [renamed_reader_opens_departed_prefix](renamed_reader_opens_departed_prefix.md) | fixed | security | A read key with `inherits` opened a departed tenant's prefix |
+| [replacement_committed_without_the_right](replacement_committed_without_the_right.md) | fixed | security | A key that may not delete could commit another key's replacement |
 | [resumed_restore_ignores_rekey](resumed_restore_ignores_rekey.md) | fixed | security | A resumed restore succeeded, with a namespace under the old key |
 | [resumed_restore_keeps_old_key](resumed_restore_keeps_old_key.md) | fixed | security | A resumed restore left segments under the old key |
 | [returned_name_leaves_rows_open](returned_name_leaves_rows_open.md) | fixed | security | A tenant that comes back to a prefix which it had handed over gets a 403 once its heir leaves |
@@ -359,6 +364,7 @@ There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refu
 | [revoked_key_leaves_prefix_open](revoked_key_leaves_prefix_open.md) | fixed | security | A revoked read key opened another tenant's prefix to its tenant's write key |
 | [revoked_prefix_is_given_away](revoked_prefix_is_given_away.md) | fixed | security | A new tenant silently got a revoked tenant's prefix and rows |
 | [rival_restore_leaves_other_key](rival_restore_leaves_other_key.md) | fixed | security | A rival restore left rows outside the customer's key |
+| [scores_tell_of_hidden_words](scores_tell_of_hidden_words.md) | fixed | security | A token's scores told how many hidden rows have a word |
 | [store_echoes_token_into_log](store_echoes_token_into_log.md) | fixed | security | A session token that the store echoed reached the log |
 | [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
 | [tools_key_becomes_admin_key](tools_key_becomes_admin_key.md) | fixed | security | A client's key that was left in a shell became a node's admin key |
@@ -428,6 +434,7 @@ There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refu
 | [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |
 | [checks_at_start_list_each_read](checks_at_start_list_each_read.md) | fixed | lost service | No node could start on a slow store, and all started slowly |
 | [cold_queue_never_drains](cold_queue_never_drains.md) | fixed | lost service | After a burst, queries that read the bucket were never answered again |
+| [copies_lengthen_the_stores_queue](copies_lengthen_the_stores_queue.md) | fixed | lost service | A store that queued, or was gone, was sent a copy of nearly every request |
 | [copy_of_unopened_source](copy_of_unopened_source.md) | fixed | lost service | A copy of a source whose head or log was damaged got a 503 for ever |
 | [crash_loop_sets_aside](crash_loop_sets_aside.md) | fixed | lost service | Five minutes of nodes dying for another reason set a sound namespace aside for minutes more |
 | [cut_link_stops_copies](cut_link_stops_copies.md) | fixed | lost service | One cut link between two nodes stopped every copy and branch between their namespaces |
@@ -439,16 +446,19 @@ There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refu
 | [deletion_misses_foreign_entry](deletion_misses_foreign_entry.md) | fixed | lost service | A deletion did not repair another cluster's entry that it could not read, or that landed later |
 | [deletion_outwaits_its_receipts](deletion_outwaits_its_receipts.md) | fixed | lost service | A damaged namespace's deletion went on waiting for receipts that had expired |
 | [deletion_refused_for_long](deletion_refused_for_long.md) | fixed | lost service | A damaged namespace could not be deleted for far more than five minutes while listings failed |
+| [deposed_load_reports_damage](deposed_load_reports_damage.md) | fixed | lost service | A load's commit got a 500 from an owner that had been deposed |
 | [dev_with_fewer_nodes](dev_with_fewer_nodes.md) | fixed | lost service | After a reboot, `freshet dev` with fewer nodes took no writes to most namespaces |
 | [entry_beside_seal](entry_beside_seal.md) | fixed | lost service | The loss of an unacknowledged entry that had a seal beside it made its namespace answer 500 |
 | [erase_counts_a_429](erase_counts_a_429.md) | fixed | lost service | `freshet erase` took a 429 for an attempt that may have been applied |
 | [erase_waits_for_itself](erase_waits_for_itself.md) | fixed | lost service | `erase` waited for a lifted hold that it had yet to purge |
 | [eviction_handed_to_suspect](eviction_handed_to_suspect.md) | fixed | lost service | A lone node could win a split, because the others asked it to evict itself |
+| [example_lacks_the_filters_attribute](example_lacks_the_filters_attribute.md) | fixed | lost service | A token's `like` was refused if its example's namespace lacked an attribute of the filter |
 | [expired_token_waits](expired_token_waits.md) | fixed | lost service | An expired session token did not stop a process at its start |
 | [export_never_ends_on_a_slow_link](export_never_ends_on_a_slow_link.md) | fixed | lost service | An export, or an import, could never finish over a slow link |
 | [failing_key_never_gives_424](failing_key_never_gives_424.md) | fixed | lost service | A key that the store refused with a 503 gave no 424, and its namespace could not be deleted |
 | [fetch_counts_its_wait_twice](fetch_counts_its_wait_twice.md) | fixed | lost service | A deferred write that waited for a takeover on its own router could be refused as too old |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
+| [floor_before_recorded_end](floor_before_recorded_end.md) | fixed | lost service | After one damaged object, a deposed claimant's floor made a sound namespace answer 500 |
 | [floor_beyond_recorded_end](floor_beyond_recorded_end.md) | fixed | lost service | After both seals were lost, a replaced owner's floor made a sound namespace answer 500 |
 | [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
 | [folder_marker_loops](folder_marker_loops.md) | fixed | lost service | A folder's marker made a listing go on for ever |
@@ -498,8 +508,9 @@ There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refu
 | [misread_listing_rules_out_head](misread_listing_rules_out_head.md) | fixed | lost service | One flipped bit in a listing made a sound namespace answer 500 for good |
 | [misread_seal](misread_seal.md) | fixed | lost service | One bad read of a seal made a sound namespace answer 500 for ever |
 | [modest_keys_fill_the_node](modest_keys_fill_the_node.md) | fixed | lost service | Many keys with small backlogs made a node short of memory |
+| [move_ends_in_an_outage](move_ends_in_an_outage.md) | fixed | lost service | In an outage, a spread namespace's segment was handed to a node that could not download it |
 | [narrow_link_backs_up_nothing](narrow_link_backs_up_nothing.md) | fixed | lost service | Over a narrow link a backup stored nothing, or lost its lock |
-| [new_keys_refused_after_revoked_deletion](new_keys_refused_after_revoked_deletion.md) | refuted | lost service | For a day after a deletion under a revoked key, the name refuses new keys that have no count |
+| [new_keys_refused_after_revoked_deletion](new_keys_refused_after_revoked_deletion.md) | fixed | lost service | For a day after a deletion under a revoked key, the name refuses new keys that have no count |
 | [newer_backup_derails_resumed_restore](newer_backup_derails_resumed_restore.md) | fixed | lost service | A killed restore could not be finished once another backup had run |
 | [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |
 | [old_canary_shuts_sound_namespace](old_canary_shuts_sound_namespace.md) | fixed | lost service | A canary under a disabled version of a key shuts the key's newer namespaces |
@@ -507,6 +518,7 @@ There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refu
 | [one_row_per_title_times_out](one_row_per_title_times_out.md) | fixed | lost service | A limit for each value of a text timed out |
 | [openings_stop_other_tenants](openings_stop_other_tenants.md) | fixed | lost service | One tenant's queries of missing names held up another's writes |
 | [outage_fails_first_write](outage_fails_first_write.md) | fixed | lost service | A first write got a 503 in a short outage |
+| [outage_outlasts_a_change_note](outage_outlasts_a_change_note.md) | fixed | lost service | An outage of over two minutes stopped a cached namespace whose write was waiting for its change note |
 | [overloaded_fanouts_all_fail](overloaded_fanouts_all_fail.md) | fixed | lost service | Queries across namespaces all failed in an overload, and some on an idle node |
 | [overtime_misjudged](overtime_misjudged.md) | fixed | lost service | A long query was cut off if it went through a third node, and one that stood still got its 503 late |
 | [padded_requests_uncharged](padded_requests_uncharged.md) | fixed | lost service | A long request other than a query or a write was charged for its length alone |
@@ -618,11 +630,13 @@ There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refu
 | [export_gives_up](export_gives_up.md) | fixed | broken promise | Some namespaces could not be exported, and some exports could not be imported |
 | [export_misses_a_change](export_misses_a_change.md) | fixed | broken promise | An export that succeeded had rows that no schema line described, if an attribute came and went during one page |
 | [exports_do_not_cross_builds](exports_do_not_cross_builds.md) | fixed | broken promise | An older export of an empty namespace was refused |
+| [failed_call_loses_body](failed_call_loses_body.md) | fixed | broken promise | A failed call to a paused holder was taken for the loss of its body |
 | [failed_export_is_unmarked](failed_export_is_unmarked.md) | fixed | broken promise | An export that never reached a node left a file that an import accepted |
 | [fetch_gets_second_token](fetch_gets_second_token.md) | fixed | broken promise | A fetch that was turned away could be deferred again, under a new key |
 | [fetch_returns_another_request_id](fetch_returns_another_request_id.md) | fixed | broken promise | The fetch of a deferred change was answered with the first request's id |
 | [first_write_under_failing_key](first_write_under_failing_key.md) | fixed | broken promise | A first write under a key that the store refused with a 503 never got a 424 |
 | [follower_unaware_of_itself](follower_unaware_of_itself.md) | fixed | broken promise | A ready follower does not answer for an absent owner until a query has gone through its node |
+| [following_reports_a_race](following_reports_a_race.md) | fixed | broken promise | A following backup said `NOT BACKED UP` of a sound, busy namespace |
 | [forged_abort](forged_abort.md) | fixed | broken promise | A gateway's 200 passed for an aborted upload, whose parts then stayed for ever |
 | [frozen_put_stays](frozen_put_stays.md) | fixed | broken promise | Rows that a frozen owner uploaded on waking were never purged |
 | [full_folder_stops_keep](full_folder_stops_keep.md) | fixed | broken promise | One refused file stopped `--keep` |
@@ -658,6 +672,7 @@ There are 705: 0 open, 2 partly fixed, 29 limit, 660 fixed, 11 withdrawn, 3 refu
 | [prefix_backup_after_upgrade_stops_keep](prefix_backup_after_upgrade_stops_keep.md) | fixed | broken promise | If the first backup after an upgrade leaves a namespace out, deleting that can stop its backups |
 | [probe_slowed_by_a_gap](probe_slowed_by_a_gap.md) | fixed | broken promise | A follower's probe took four or more round trips beside a gap between entries in flight |
 | [probes_stay](probes_stay.md) | fixed | broken promise | A killed process left an object under `probes/` for good |
+| [profile_lacks_a_fusions_collapse](profile_lacks_a_fusions_collapse.md) | fixed | broken promise | A profile had no `collapse` beside a fusion |
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
 | [purge_leaves_ids](purge_leaves_ids.md) | fixed | broken promise | A purge said that it was done while receipts still held deleted ids |
 | [purge_misses_open_outputs](purge_misses_open_outputs.md) | fixed | broken promise | A purge was done while segments were still being copied into the namespace |

@@ -18,10 +18,11 @@ A claimant told the floor where the log ended as soon as it had replayed that, b
 
 ## Fix
 
-After a takeover the floor hears of the claim with the swap that records its end. The test failed without that.
+After a takeover the floor hears of the claim at once, and of the log's end only with the swap that records it. Acknowledgments wait for that second floor. The test failed without this.
 
-Telling it of the head at once, and of the end later, was not built. A resend could then be acknowledged on the first floor alone, so each would have had to wait for the second.
+The first fix told the floor nothing until the record, which saved a PUT. But a raised floor also shows a successor that the namespace could be loaded.
+So `owners_that_load_a_namespace_but_cannot_swap_its_head_do_not_set_it_aside` failed.
 
 ## Cost
 
-After a takeover the first floor is sent a round trip later, beside the first entry. It now has the recording head too, which used to take a second PUT.
+No request. A takeover's first write waits for the second floor, which is sent beside its entry, and so does its first request for metadata. On a store that allows a key one write a second, that can take a second.

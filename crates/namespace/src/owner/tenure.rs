@@ -117,12 +117,13 @@ impl Tenure {
         let (end, mirrored_end) = inherited_ends(state, &saved.head);
         let (name, epoch) = (replica.name().clone(), saved.head.epoch);
         let floor = FloorKeeper::start(context.clone(), name, epoch, floor, mirrored_end);
-        // Until a swap records it, we may be deposed by one who ends the log before an entry that has lost a key.
-        let is_end_final = handed_over_at.is_some() || !saved.head.has_unrecorded_ends();
         // The head may be what is damaged, and a floor would then refuse the one that repairs it.
-        if state.documents.existing().is_ok() && is_end_final {
+        if state.documents.existing().is_ok() {
+            // Until a swap records it, we may be deposed by one who ends the log before an entry that has lost a key.
+            let is_final = handed_over_at.is_some() || !saved.head.has_unrecorded_ends();
             // An earlier owner may have stored entries that no floor mentions, and we answer their resends.
-            floor.note_claim(&saved.head, end);
+            let applied = if is_final { end } else { saved.head.stored_end() };
+            floor.note_claim(&saved.head, applied, saved.head.ahead_of_floor);
         }
         let mut backlog = Backlog::new(&context.settings, &context.memory, &state.tail, now);
         backlog.set_excess(state.excess_tail_bytes());
@@ -381,13 +382,13 @@ impl Tenure {
             self.end(Ending::Untidy);
             return Err(unsettled());
         };
-        if let Some(end) = self.inherited_end.filter(|_| !self.floor.is_active()) {
-            self.floor.note_claim(&saved.head, end);
-        }
         // First, so that whoever reads any of the change waits for the floor.
-        if self.floor.is_active() || head.generation != saved.head.generation {
-            self.floor
-                .note_head(&head, head.change_since(&saved.head).filter(|_| !is_shown_already));
+        let change = head.change_since(&saved.head).filter(|_| !is_shown_already);
+        if let Some(end) = self.inherited_end.filter(|_| saved.head.has_unrecorded_ends()) {
+            // Every acknowledgment waits for the settings, and so for that end.
+            self.floor.note_claim(&head, end, change.or(Some(Aspect::Settings)));
+        } else if self.floor.is_active() || head.generation != saved.head.generation {
+            self.floor.note_head(&head, change);
         }
         if is_change {
             self.context.note_change(&self.name);

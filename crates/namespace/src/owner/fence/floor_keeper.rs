@@ -139,10 +139,11 @@ impl FloorKeeper {
         self.progress.borrow().saved
     }
 
-    /// The tenure has begun with `head`, and a log that is stored up to `applied`. Every floor that it saves has both.
-    pub fn note_claim(&self, head: &Head, applied: Position) {
+    /// As [`Self::note_head`], for a head with which the inherited log is final up to `applied`.
+    /// Every floor that has that head has both.
+    pub fn note_claim(&self, head: &Head, applied: Position, change: Option<Aspect>) {
         let floor = Floor::of(head);
-        self.note(head, floor.merged(Floor { applied, ..floor }), head.ahead_of_floor);
+        self.note(head, floor.merged(Floor { applied, ..floor }), change);
     }
 
     /// `head` has been saved. Its `change` is not to be shown until the floor has reached it.
