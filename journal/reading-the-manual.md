@@ -47,3 +47,27 @@ The reading did not change the product, in which it found these:
 Building and installing, real clouds, containers, Prometheus's alerts, the console in a browser, LangChain, TypeScript and
 `law_firm.py`. Sick nodes, overload, zones and spread namespaces. Upgrades from before `e61725e3`, and recovering writes
 that were made on top of a wrong head, since the node refused such a write.
+
+## After the manual lost a third
+
+Another such reader followed the README and the tutorial, with the real models, and then ran the Python recipes and about
+a hundred requests and commands. They covered tokens, bulk loads, holds, keys, imports, backups, TLS, a lost roster, an
+outage of the bucket and a killed node.
+
+It also compared the rewritten sentences with those of `02939273`. Every example worked, and every flag
+and alert that the manual names exists. Most stumbles were summaries that had lost a condition:
+
+| Page | The shorter text said | In fact |
+|---|---|---|
+| Keywords | French and Italian both find `œuvre` by `oeuvre`. | Only French does. |
+| Failures | A node withdraws if it is three times as slow as its peers. | It must also pass a fixed threshold. |
+| What is new | After a node's loss, a poll lists all that was written in a day. | That was about its cost, not its answer. |
+| Repairs | `adopt` refuses a live cluster, and yet can be forced on one. | Only if no member answers. |
+| Monitoring | A faulty key file has keys refused. | Only its faulty entries, unless it is unreadable. |
+| Tools | An import's refusal names the flag that settles it. | That of a rounded float does not. |
+| Backups | Nothing of what `--keep` does. | It removes older backups, but never the newest. |
+
+These are mended, as are about thirty sentences that could be read in two ways or used an undefined word. The product
+still has two oddities: an admin key lists a tenant's background copy but cannot poll it, and the refusal to back an
+encrypted namespace up to a folder still suggests a revoked key. Upgrades, throttling, sick nodes and spread
+namespaces were read, but not tried.
