@@ -10,7 +10,7 @@ Two models that wrote none of the code used the new features on real processes, 
 | **A following backup reported a healthy lag while a live namespace was in no backup** | After an erasure from the archive it went on from its last catalog, and no note names a namespace that has not changed | Fixed by deleting that shortcut. Every start takes an ordinary backup |
 | A running one does not copy a deleted object again | It trusts its listing of the archive | [Fixed later](bugs/following_trusts_its_listing.md) |
 | **A change of model from an export kept the old vectors** under the new model's name | `--schema` overrode the file's `embed` | Refused, unless the vector is dropped |
-| `freshet embed` exited with 0 after its namespace was replaced | Its cursor had passed the new rows | It fails as it ends. A check before each page only made it fail sooner, and was deleted. A write in flight can still give a new row an old text's vector, and the message says so |
+| `freshet embed` exited with 0 after its namespace was replaced | Its cursor had passed the new rows | It fails. The check before each page was once deleted as a waste, and came back: without it, a run that is killed never says so. A write in flight can still give a new row an old text's vector, and the message says so |
 | Parts that were sent in reverse order passed a key's quota 40 times over | Only adjoining parts were counted | Fixed |
 | `--replace` with a schema and no rows emptied the namespace | It counted parts, and not rows | Refused |
 | `like` was refused on `i8` vectors | Their mean is not whole | It is rounded |

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use freshet_model::Name;
 use freshet_model::request::EMBED;
 use freshet_model::request::limits::MAX_EMBEDDED_TEXTS;
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::{Value, json};
 
@@ -96,7 +96,7 @@ impl Filling<'_> {
             ensure!(prefix.is_some(), obstacle);
             return Ok(format!("passed over, since {obstacle}"));
         }
-        let life = Life::of(&metadata.unwrap_or_default());
+        let life = &Life::of(&metadata.unwrap_or_default());
         self.write(json!({})).await.context("declaring the embedding")?;
         let counting = json!({"aggregate_by": {"n": ["Count"]}, "filters": self.lacks_vector()});
         let lacking =
@@ -104,25 +104,25 @@ impl Filling<'_> {
         self.bar.set_length(lacking);
 
         let pages = stream::try_unfold(None, |after| self.next_page(after));
-        let writes = pages.map_ok(|rows| self.fill(rows)).try_buffered((*concurrency).into());
+        let mut writes = pages
+            .map_ok(|rows| self.fill(rows, life))
+            .try_buffered((*concurrency).into())
+            .boxed_local();
         let mut filled = 0;
-        let count = |rows| {
-            filled += rows;
+        while let Some(rows) = writes.next().await {
+            filled += rows.with_context(|| format!("stopped after {} rows", HumanCount(filled)))?;
             self.bar.set_message(format!("{} of {} rows", HumanCount(filled), HumanCount(lacking)));
-            std::future::ready(Ok(()))
-        };
-        let ended = writes.try_for_each(count).await;
-        let ended = self.check_life(life).await.and(ended);
-        ended.with_context(|| format!("stopped after {} rows", HumanCount(filled)))?;
+        }
+        self.check_life(life).await?;
         Ok(format!("embedded {} rows in {:.1?}", HumanCount(filled), began.elapsed()))
     }
 
     /// A namespace that has taken its place has other texts under the same ids, and rows before the cursor.
-    async fn check_life(&self, mut life: Life) -> Result<()> {
+    async fn check_life(&self, life: &Life) -> Result<()> {
         let metadata = self.remote.metadata(self.name).await?.unwrap_or_default();
         ensure!(
-            life.goes_on_in(&metadata),
-            "it was replaced meanwhile, so some rows may have got the vectors of the old texts: drop `{}` first",
+            life.clone().goes_on_in(&metadata),
+            "it was deleted or replaced meanwhile. If it has other texts now, some may have got the old ones' vectors: drop `{}` first",
             self.arguments.into
         );
         Ok(())
@@ -147,7 +147,8 @@ impl Filling<'_> {
     }
 
     /// Gives how many it changed.
-    async fn fill(&self, rows: Vec<Value>) -> Result<u64> {
+    async fn fill(&self, rows: Vec<Value>, life: &Life) -> Result<u64> {
+        self.check_life(life).await?;
         let Arguments { text, into, .. } = self.arguments;
         let patch = |row: &Value| Some(json!({"id": row["id"], into: [EMBED, row.get(text)?]}));
         let patches = Vec::from_iter(rows.iter().filter_map(patch));
