@@ -1,9 +1,10 @@
 """A vector store for LlamaIndex, which has none of its own for this API. Copy the class into your program.
 
     pip install turbopuffer llama-index-core
-    python examples/llamaindex.py http://127.0.0.1:8080
+    TURBOPUFFER_API_KEY=KEY python examples/llamaindex.py http://127.0.0.1:8080
 
-It keeps each node's text and metadata, so an index needs no other storage. Metadata becomes attributes to filter on.
+It keeps each node's text and metadata, so an index needs no other storage. Metadata becomes attributes to filter on,
+of which `id` and `vector` get the prefix `metadata_`.
 """
 
 import sys
@@ -30,9 +31,18 @@ OPERATORS = {"==": "Eq", "!=": "NotEq", "<": "Lt", "<=": "Lte", ">": "Gt", ">=":
 }
 
 
+def attribute(key: str) -> str:
+    return f"metadata_{key}" if key in ("id", "vector") else key
+
+
 def translated(filters: MetadataFilters | MetadataFilter) -> Any:
     if isinstance(filters, MetadataFilter):
-        return (filters.key, OPERATORS[filters.operator], filters.value)
+        if filters.operator not in OPERATORS:
+            raise NotImplementedError(f"the operator {filters.operator}")
+        name = attribute(filters.key)
+        test = (name, OPERATORS[filters.operator], filters.value)
+        # A missing value is less than any other here, but matches no comparison in LlamaIndex.
+        return ("And", [test, (name, "NotEq", None)]) if filters.operator in ("<", "<=") else test
     parts = [translated(part) for part in filters.filters]
     return ("Not", ("Or", parts)) if filters.condition == "not" else ("Or" if filters.condition == "or" else "And", parts)
 
@@ -48,14 +58,19 @@ class FreshetStore(BasePydanticVectorStore):  # type: ignore[misc]
         return self.namespace
 
     def add(self, nodes: Sequence[BaseNode], **_: Any) -> list[str]:
-        rows = [node_to_metadata_dict(node) | {"id": node.node_id, "vector": node.get_embedding()} for node in nodes]
+        rows = [
+            {attribute(key): value for key, value in node_to_metadata_dict(node).items()}
+            | {"id": node.node_id, "vector": node.get_embedding()}
+            for node in nodes
+        ]
         if rows:
             schema = {"_node_content": {"type": "string", "filterable": False}}
             self.namespace.write(upsert_rows=rows, schema=schema, distance_metric="cosine_distance")
         return [node.node_id for node in nodes]
 
     def delete(self, ref_doc_id: str, **_: Any) -> None:
-        self.namespace.write(delete_by_filter=("ref_doc_id", "Eq", ref_doc_id))
+        if self.namespace.exists():
+            self.namespace.write(delete_by_filter=("ref_doc_id", "Eq", ref_doc_id))
 
     def query(self, query: VectorStoreQuery, **_: Any) -> VectorStoreQueryResult:
         if query.mode != "default":
@@ -68,6 +83,7 @@ class FreshetStore(BasePydanticVectorStore):  # type: ignore[misc]
                 limit=query.similarity_top_k,
                 filters=("And", filters),
                 include_attributes=["_node_content", "_node_type"],
+                extra_body={"unknown_attributes": "null"},
             ).rows
         except NotFoundError:
             rows = []

@@ -36,3 +36,12 @@ def test_nodes_come_back_whole_and_nearest_first():
     parts = [MetadataFilter(key="year", value=2000), MetadataFilter(key="year", operator="in", value=[2000, 2001])]
     for condition, ids in [("and", ["a"]), ("or", ["b", "a"]), ("not", ["c"])]:
         assert search(filters=MetadataFilters(filters=parts, condition=condition)).ids == ids
+
+
+def test_filters_mean_what_they_do_in_llamaindex():
+    store = runpy.run_path(EXAMPLE)["FreshetStore"](namespace=Turbopuffer(base_url=URL).namespace(uuid.uuid4().hex))
+    store.delete("never added")
+    store.add([TextNode(id_="a", embedding=[1, 1], metadata={"year": 1990, "id": "7"}), TextNode(id_="b", embedding=[1, 0])])
+    for key, operator, value, ids in [("year", "<", 2000, ["a"]), ("id", "==", "7", ["a"]), ("court", "==", "high", [])]:
+        filters = MetadataFilters(filters=[MetadataFilter(key=key, operator=operator, value=value)])
+        assert store.query(VectorStoreQuery(query_embedding=[1, 0], similarity_top_k=9, filters=filters)).ids == ids
