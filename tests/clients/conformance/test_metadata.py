@@ -225,3 +225,6 @@ def test_a_bare_minus_zero_stays_in_json_and_is_zero_in_any_other_type(namespace
     assert '"source":-0}' in text and '"source":[-0,null]' in text
     assert namespace.rows()[0] == {"id": 0, "source": 0, "count": 0, "new": 0}
     assert namespace.schema()["new"]["type"] == "int"
+    namespace.write(schema=paths(page="uint"))
+    send("POST", namespace.v2, b'{"upsert_rows": [{"id": 2, "source": {"page": -0}}]}').ok()
+    assert namespace.ids(filters=["source.page", "Eq", 0]) == [2]

@@ -219,6 +219,12 @@ fn scalar(tree: &Tree, element: ScalarType) -> Option<Scalar> {
     let literal = match tree {
         Tree::Bool(value) => Literal::Bool(*value),
         Tree::String(text) => Literal::String(text.as_str().into()),
+        // The parser gives `-0` as a float.
+        Tree::Number(number)
+            if number.as_f64().is_some_and(|it| it == 0.0 && it.is_sign_negative()) =>
+        {
+            Literal::Negative(0)
+        }
         Tree::Number(number) => (number.as_u64().map(Literal::Unsigned))
             .or(number.as_i64().map(Literal::Negative))
             .or(number.as_f64().map(Literal::Float))?,
