@@ -295,7 +295,9 @@ async fn a_key_that_may_not_delete_cannot_commit_another_keys_replacement() {
     })
     .await;
     for (client, status, left) in [(&adding, 403, 1), (&full, 200, 2)] {
-        assert_eq!(post(client, "", json!({"load": {"step": "commit", "id": id}})).await.0, status);
+        let commit = json!({"load": {"step": "commit", "id": id}}).to_string();
+        let keyed = client.clone().with_header("idempotency-key", "one");
+        assert_eq!(send(&keyed, "POST", "/v2/namespaces/m", &commit).await.status, status);
         assert_eq!(
             post(client, "/query", json!({"limit": 9})).await.1["rows"],
             json!([{"id": left}])

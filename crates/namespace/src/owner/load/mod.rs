@@ -233,6 +233,10 @@ impl Loads {
         may_replace: Result<(), Error>,
     ) -> Result<WriteOutcome, Failure> {
         let room = self.make_room(id, may_replace, call.deadline).await;
+        if let Err(refusal @ Error::Forbidden(_)) = room {
+            // That is no answer to the commit, which a key with the right may yet make.
+            return Err(refusal.into());
+        }
         let (now, approved) = (self.tenure.context.host.now(), Mutex::new(None));
         let allowed = |state: &State| {
             state.properties.check_writable()?;
