@@ -207,6 +207,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Independent testers of `format-8`](testers-of-format-8.md)
 - [Testers of metadata, models and tokens](testers-of-metadata-and-tokens.md)
 - [Trying to break loads, polls and pages](testers-of-loads-and-pages.md)
+- [Trying to break tokens' scores and outlines](testers-of-scores-and-outlines.md)
 - [Testers of the HTTP server and the upgrade](testers-of-http-and-upgrade.md)
 - [Trying to break the newest features](breaking-new-features.md)
 - [An hour's search for leaks](soak.md)

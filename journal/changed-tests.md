@@ -687,3 +687,21 @@ A second model then read those four, and the unit test that now catches `publish
 | `requests_are_held_through_a_short_outage_and_refused_at_once_in_a_long_one` | Its timing is **looser** than at first, and the old test was wrong |
 | `warm_queries_on_followers_make_no_bucket_request_unless_they_probe` | **Looser.** The old bound was wrong, but a third read that is no hedge would pass. So each read beyond a probe's own must now be one that a node counted as a resend |
 | `publish-overtaken-fold` | **Looser** from end to end, since no seed catches it |
+
+A model that made none of them read the changes from `02939273` to `615aea4c`. It ran none of the tests.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `a5194511` | In `warm_queries_on_followers_make_no_bucket_request_unless_they_probe`, each read beyond a probe's own must be matched by a counted resend | Stricter, since the three old bounds stay. But a resend of any kind will do, even of a pulse's PUT, and probes from before the queries still count. The helper now adds up a metric's lines, and its other callers match only one |
+| `615aea4c` | The checker of purges takes the reading of a record with the most cells, and not the one that begins last | As strict. The old one was wrong: the bytes `02 00` begin both the id 0 and a cell of attribute 2. A wrong reading, or none, still counts as an old version. A tie goes as before. No unit test keeps those bytes |
+| `cd6be11a`: the six tests | They delete the outlines before the deletion | As strict, with the same assertions. They were right until outlines closed the gap, and now cover only a log that lacks them. New stories cover one that has them, but none deletes before the node has noticed the revocation, [which fails](testers-of-scores-and-outlines.md#finds) |
+| `cd6be11a`: every object is under the key | An outline of under 500 bytes may be outside it | **Looser**, as the design needs. But that is room for ids, and this check does not look for them |
+| `24644ff0` (not marked) | The story of a resting namespace kills all three nodes, where it killed the owner, and the backup runs on the indexer | The old test was wrong: it held a surviving node's sweep against the backup. **Looser** than needed, since no following backup now meets a loss with survivors and a takeover. Requests name their sender, so it could kill one node and judge only the backup's |
+| `7e64b626` | The archive is slow to store images, and the writes are 300 ms apart | Stricter, by its author's run without the fix. It does not assert that a race was lost |
+| `a6ac3f1c` (not marked) | A test of offered work has 48 ms of searching and 5,000 reads, for 98 ms of searching | Stricter: the same figures must come out, so the reads must count |
+| `b4648c73` | Stories move to another file | As strict. Only imports and visibility differ |
+| `358d0c02`, `dc9e37d4`, `d31b82a7`, `4d427b35` | Tests give new fields, or call through a new `Reader` | As strict. No assertion changes |
+| `51c64c1c`, and a third planted patch | Their context follows the code | As strict. The planted lines are the same |
+| The simulation's links to peers, `mirror.pml`, the check of structure, and the benchmarks | A limit that is off by default, one more planted bug, files passed over among crates, threads and digits | As strict, or stricter |
+
+The other changes only add tests, or mend links and names.
