@@ -77,3 +77,30 @@ A cloud's store serves one object much faster than an emulator does, so the firs
 **The generator was a limit too.** A shard took its threads from the whole load over the number of shards, though shard 0 has all of the ingesting namespace's. My first run had one thread, and reported a median of 7 s and a third missed, while the cluster answered in 24 ms.
 By that rule shard 0 had two threads in the earlier run at full size, so some of its 18% may have been the generator's. A shard now counts its own share.
 That first run does show the namespace at six tenths of its rates: 24 ms at the median, about 200 for the slowest 1%, and 21 cores.
+
+## The whole load
+This had the 32, 21 and six machines of [the earlier run](hot-sets.md#the-answer-no), and took 215 core-hours. Loading 51.2 million rows took 13 minutes.
+Each run began from the same bucket, with restarted nodes that kept their disks, and two minutes of queries alone. Shard 0 had six threads, and the others two. No answer was wrong.
+
+| In this order | New | Old | New |
+|---|--:|--:|--:|
+| **The ingesting namespace:** queries missed | none | 11% | none |
+| Their p50; p99, s | 1.6; 4.1 | 3.8; a miss | 0.10; 1.1 |
+| Writes missed | none | none | 0.09% |
+| Their p50; p99, s | 0.38; 1.6 | 0.75; 1.8 | 0.31; 0.93 |
+| Its followers; those that answered over 100 queries a second | 11; 5 | 21; 7 | 9; 5 |
+| Its owner sent, MB a second | 178 | 592 | 179 |
+| **The others:** queries missed | 0.24% | none | 0.29% |
+| Their p50; p99 of vector queries, ms | 36; 1,080 | 23; 330 | 23; 520 |
+| **Cores** of nodes and indexers | 68 | 62 | lost |
+| With gateways, tunnels and the kernel | 102 | 104 | 105 |
+| Taken by the hosts, of 256 | 54 | 32 | 38 |
+| Reads of the disk for each answer | 40 | 39 | 43 |
+
+**The ingesting namespace now misses no query, and takes all its writes. The aim of a p99 of 20 ms is still missed, fiftyfold.**
+
+- **The others did worse in both of the new build's runs.** In each, one node's path to the bucket was judged to be failing and its namespaces were taken over cold. That did not happen in the old build's run.
+  Nearly all the last run's refusals were of queries that waited for uncached data, and its lost writes name a pause of the node. The hosts are the likely cause, but one run of the old build cannot rule the change out.
+- **Half of the followers never got ready.** After three minutes four or five of them had yet to answer a query, while they downloaded 6 GB and the new segments from a few emulators. The other five were full, at about 600 queries a second each.
+  So the next limit is the same as above, and it also decides how soon a hot namespace is relieved.
+- The last run's count of cores by thread was spoilt, probably by thread ids that were used again after the restarts.
