@@ -19,7 +19,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 import turbopuffer
@@ -34,7 +34,7 @@ ROUNDING = 1e-4
 MIN_RECALL = 0.95
 CLIENTS = [turbopuffer.Turbopuffer(base_url=url) for url in os.environ["FRESHET_URLS"].split(",")]
 
-Vectors = NDArray[np.float32]
+Vectors: TypeAlias = NDArray[np.float32]
 
 
 @dataclass
