@@ -420,36 +420,52 @@ fn a_following_backup_warns_of_an_object_that_has_gone_from_its_archive_and_copi
     }
 }
 
+fn notes_that_name(client: &Client, name: &str) -> Vec<String> {
+    let names = |body: &[u8]| body.windows(name.len()).any(|it| it == name.as_bytes());
+    let objects = client.fleet.world.storage.objects.contents().into_iter();
+    objects
+        .filter(|(key, body)| key.starts_with("changes/") && names(body))
+        .map(|it| it.0)
+        .collect()
+}
+
 #[test]
 fn after_a_loss_a_following_backup_finds_the_unnoted_write_and_lists_no_resting_namespace_that_has_a_marker()
  {
-    tell(
-        |plan| plan.settings.idle_release = ms(5_000),
-        async |client| {
-            let (fleet, (_, other)) = (&client.fleet, create(client).await);
-            client.perform("resting", upsert(client, 0..2, 0)).await;
-            sleep(ms(30_000)).await;
-            let site @ (archive, source, _) = &archive_on(client, INDEXER);
-            while_following(site, None, async {
-                sleep(ms(15_000)).await;
-                let resting = &Name::new("resting").unwrap();
-                put_marker(&archive.host, source, resting, Epoch(1)).await.unwrap();
-                // The first opens the owner's note, which the second then misses.
-                client.perform(NAME, remove(1)).await;
-                sleep(ms(1_500)).await;
-                client.perform(NAME, remove(2)).await;
-                // A node that was left would sweep the marker, and list its namespace for that.
-                (0..3).for_each(|node| fleet.kill(node));
-                fleet.world.storage.take_requests();
-                sleep(ms(35_000)).await;
-            })
-            .await;
-            let requests = fleet.world.storage.take_requests();
-            assert!(requests.iter().any(|it| it.key == "heads/resting"));
-            assert!(requests.iter().all(|it| it.key != "namespaces/resting/"));
-            (0..3).for_each(|node| fleet.start(node));
-            fleet.settle().await;
-            check_latest(client, other, site.clone()).await;
-        },
-    );
+    for are_all_lost in [true, false] {
+        tell(
+            |plan| plan.settings.idle_release = ms(5_000),
+            async |client| {
+                let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+                client.perform("resting", upsert(client, 0..2, 0)).await;
+                sleep(ms(30_000)).await;
+                let lost = if are_all_lost { fleet.node_addresses() } else { vec![owner] };
+                let notes = || notes_that_name(client, "resting");
+                let notes_before = notes();
+                let site @ (archive, source, _) = &archive_on(client, INDEXER);
+                while_following(site, None, async {
+                    sleep(ms(15_000)).await;
+                    let resting = &Name::new("resting").unwrap();
+                    put_marker(&archive.host, source, resting, Epoch(1)).await.unwrap();
+                    // The first opens the owner's note, which the second then misses.
+                    client.perform(NAME, remove(1)).await;
+                    sleep(ms(1_500)).await;
+                    client.perform(NAME, remove(2)).await;
+                    lost.iter().for_each(|node| fleet.kill(*node));
+                    fleet.world.storage.take_requests();
+                    sleep(ms(35_000)).await;
+                })
+                .await;
+                let mut requests = fleet.world.storage.take_requests();
+                requests.retain(|it| it.from == INDEXER);
+                assert!(requests.iter().any(|it| it.key == "heads/resting"));
+                // A node that is left may sweep the marker, and then notes its name as changed.
+                let is_noted = !are_all_lost && notes() != notes_before;
+                assert!(is_noted || requests.iter().all(|it| it.key != "namespaces/resting/"));
+                lost.iter().for_each(|node| fleet.start(*node));
+                fleet.settle().await;
+                check_latest(client, other, site.clone()).await;
+            },
+        );
+    }
 }
