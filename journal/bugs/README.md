@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 720: 0 open, 2 partly fixed, 29 limit, 676 fixed, 11 withdrawn, 2 refuted.
+There are 721: 0 open, 2 partly fixed, 29 limit, 677 fixed, 11 withdrawn, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -615,6 +615,7 @@ There are 720: 0 open, 2 partly fixed, 29 limit, 676 fixed, 11 withdrawn, 2 refu
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
 | [deleted_rows_still_fill_quota](deleted_rows_still_fill_quota.md) | fixed | broken promise | Deleted rows filled a quota, and can still be billed |
+| [deletion_meets_revocation_first](deletion_meets_revocation_first.md) | fixed | broken promise | A deletion that was the first to meet a revocation got a 424 |
 | [deposed_claimant_raises_alert](deposed_claimant_raises_alert.md) | fixed | broken promise | A node that is deposed while it opens a namespace can report it as damaged |
 | [digests_pile_up](digests_pile_up.md) | fixed | broken promise | Every brief namespace left an object under `digests/` for a day |
 | [dropped_partition_column_stays_in_schema](dropped_partition_column_stays_in_schema.md) | fixed | broken promise | A dropped column stayed in the schema if both a folder and a file had it |

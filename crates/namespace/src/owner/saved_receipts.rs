@@ -170,9 +170,7 @@ pub(crate) async fn store_receipts(
     encryption: &Encryption,
     receipts: Vec<Receipt>,
 ) -> Result<Vec<(ReceiptsInfo, Output)>, Error> {
-    let outline = encryption
-        .as_ref()
-        .map(|_| Vec::from_iter(receipts.iter().cloned().map(Receipt::without_answer)));
+    let outline = encryption.as_ref().map(|_| without_answers(&receipts));
     let objects = match outline {
         _ if receipts.is_empty() => Vec::new(),
         Some(outline) if outline != receipts => vec![(encryption, receipts), (&None, outline)],
@@ -180,6 +178,11 @@ pub(crate) async fn store_receipts(
     };
     let puts = objects.into_iter().map(|(key, it)| collector.store_receipts_under(key, it));
     try_join_all(puts).await
+}
+
+/// What may be stored of them outside a customer's key.
+pub(crate) fn without_answers(receipts: &[Receipt]) -> Vec<Receipt> {
+    receipts.iter().cloned().map(Receipt::without_answer).collect()
 }
 
 /// Makes the head name `receipts`, which have no log entry to go in.

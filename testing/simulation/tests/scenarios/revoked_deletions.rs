@@ -55,6 +55,22 @@ fn after_a_deletion_under_a_revoked_key_new_keys_are_served_and_old_ones_get_the
 }
 
 #[test]
+fn a_deletion_that_is_the_first_to_meet_a_revocation_does_without_the_answers_that_hold_ids() {
+    tell(without_indexers, async |client| {
+        let write = json!({"upsert_rows": [{"id": 2}], "return_affected_ids": true});
+        assert_eq!(put(client, &[], 1).await, 200);
+        assert_eq!(post(client, &[KEY], write.clone()).await, 200);
+        client.fleet.world.storage.set_revoked("k", true);
+        delete(client).await;
+        set_revoked(client, false).await;
+        restart(client).await;
+        post(client, &[KEY], write).await;
+        assert_eq!(ids(client).await, None, "the resend was applied");
+        assert_eq!(put(client, &[("idempotency-key", "new")], 3).await, 200);
+    });
+}
+
+#[test]
 fn an_older_sdks_resend_is_refused_after_a_deletion_under_a_revoked_key_and_its_new_call_is_not() {
     tell(without_indexers, async |client| {
         assert_eq!(put(client, &[count("0")], 2).await, 200);
