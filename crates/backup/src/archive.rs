@@ -72,7 +72,7 @@ impl Archive {
             ),
             Ok(_) => Ok(()),
             Err(Error::Damaged(_)) => refuse!(
-                "{} is damaged, and backups before it may have been removed. The last that is left is of {}. \
+                "{} is damaged or has just expired, and backups before it may have been removed. The last that is left is of {}. \
                  To use it, give exactly that time",
                 catalog_key(next),
                 format_datetime(earlier)
