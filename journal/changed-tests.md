@@ -694,7 +694,7 @@ A model that made none of them read the changes from `02939273` to `615aea4c`. I
 |---|---|---|
 | `a5194511` | In `warm_queries_on_followers_make_no_bucket_request_unless_they_probe`, each read beyond a probe's own must be matched by a counted resend | Stricter, since the three old bounds stay. But a resend of any kind will do, even of a pulse's PUT, and probes from before the queries still count. The helper now adds up a metric's lines, and its other callers match only one |
 | `615aea4c` | The checker of purges takes the reading of a record with the most cells, and not the one that begins last | As strict. The old one was wrong: the bytes `02 00` begin both the id 0 and a cell of attribute 2. A wrong reading, or none, still counts as an old version. A tie goes as before. No unit test keeps those bytes |
-| `cd6be11a`: the six tests | They delete the outlines before the deletion | As strict, with the same assertions. They were right until outlines closed the gap, and now cover only a log that lacks them. New stories cover one that has them, but none deletes before the node has noticed the revocation, [which fails](testers-of-scores-and-outlines.md#finds) |
+| `cd6be11a`: the six tests | They delete the outlines before the deletion | As strict, with the same assertions. They were right until outlines closed the gap, and now cover only a log that lacks them. New stories cover one that has them, but none deleted before the node had noticed the revocation, [which failed](testers-of-scores-and-outlines.md#finds) |
 | `cd6be11a`: every object is under the key | An outline of under 500 bytes may be outside it | **Looser**, as the design needs. But that is room for ids, and this check does not look for them |
 | `24644ff0` (not marked) | The story of a resting namespace kills all three nodes, where it killed the owner, and the backup runs on the indexer | The old test was wrong: it held a surviving node's sweep against the backup. **Looser** than needed, since no following backup now meets a loss with survivors and a takeover. Requests name their sender, so it could kill one node and judge only the backup's |
 | `7e64b626` | The archive is slow to store images, and the writes are 300 ms apart | Stricter, by its author's run without the fix. It does not assert that a race was lost |

@@ -414,3 +414,18 @@ Earlier, seed 7340169 hung, which showed that a node kept proposing an evicted s
 New kinds of operation shifted the seeds, and about half of the planted bugs needed a new one. Hunting each on one thread, with 14 at once, found 94 of 95 in ten minutes.
 `publish-overtaken-fold` survived several hundred seeds. It needs a deletion to take the head's lock between the publisher's two turns at it. Two staged scenarios
 missed that, because a deletion takes the lock for other reasons first. A unit test of the publication's plan now catches it.
+
+## Fresh seeds after bulk loads and notes of changes
+
+One of a CI run's 200 fresh seeds failed, after 2,200 had passed. So one in a few thousand was bad, and each CI run had about one chance in ten of meeting one. Larger runs found four more bugs, and one mistake of the checker's.
+
+| Build | Seeds | Failures |
+|---|---|---|
+| `02939273` | CI's | [An outage outlasts a change note](bugs/outage_outlasts_a_change_note.md) |
+| The same | 4,000 from 1799590000000, and 3,000 with backups from 9000001799590000000 | [A move ends in an outage](bugs/move_ends_in_an_outage.md) |
+| With the first mended | 3,000 from 1799600000000 | None |
+| With both | 3,000 with backups, from 9000001799600000000 | [A copy of an undone deletion](bugs/copy_takes_undone_deletion.md), [a deposed owner's load](bugs/deposed_load_reports_damage.md), and [a floor before the recorded end](bugs/floor_before_recorded_end.md) |
+| The same | 169 from 9000000000001000000 | The checker took a cell of row 0 for the start of its record |
+
+Four of the five bugs are where a newer feature meets an older rule that has a second home: a time limit that an outage must stop, twice, the life of a namespace, and the check that damage is no successor's sweep.
+A staged story found none of them. 3,000 seeds cost about two core-hours in a development build.

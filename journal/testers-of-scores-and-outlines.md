@@ -6,15 +6,16 @@ A model that wrote none of the code used the changes on real processes, in an un
 
 | Find | Cause | Outcome |
 |---|---|---|
-| **A deletion got a 424 just after a revocation,** if an unindexed write's answer listed ids. With an idempotency key, so did all 18 resends | By the code, a namespace that is still open stores those answers under the revoked key. The stories delete only 70 s after they revoke | Open |
-| After such a deletion, a resend that names the revoked key gets a 424, and not its first answer | The key is tried before the receipts are read | Open. It is safe, and gets that answer once the key is back |
-| A key that may delete was told that it may not, at a replacement's commit | Another key's 403 had become the answer of that idempotency key. A plain delete's does not | Open. A new idempotency key commits it |
-| **The LlamaIndex store's `<` and `<=` return nodes that lack the attribute,** which LlamaIndex's own store does not | A null is the least value | Open |
-| That store cannot filter on metadata named `id`, gets a 400 for metadata that no node has yet, and raises a `KeyError` for three operators. Its command fails without `TURBOPUFFER_API_KEY`, which it does not name | | Open |
-| A path of the type `int` or `uint` is null where a `json` value has `-0` | An attribute takes that for 0, and a path does not | Open |
-| `freshet embed` calls a namespace replaced that was only deleted. After a real replacement it embeds the new rows, and only then fails | It checks once, as it ends | Open |
+| **A deletion got a 424 just after a revocation,** if an unindexed write's answer listed ids. With an idempotency key, so did all 18 resends | By the code, a namespace that is still open stores those answers under the revoked key. The stories delete only 70 s after they revoke | Fixed. The deletion then keeps only the receipts' outlines. Its test failed without that |
+| After such a deletion, a resend that names the revoked key gets a 424, and not its first answer | The key is tried before the receipts are read | The manual says so. It is safe, and gets that answer once the key is back |
+| A key that may delete was told that it may not, at a replacement's commit | Another key's 403 had become the answer of that idempotency key. A plain delete's does not | Fixed. That refusal leaves no receipt |
+| **The LlamaIndex store's `<` and `<=` return nodes that lack the attribute,** which LlamaIndex's own store does not | A null is the least value | Fixed |
+| That store cannot filter on metadata named `id`, gets a 400 for metadata that no node has yet, and raises a `KeyError` for three operators. Its command fails without `TURBOPUFFER_API_KEY`, which it does not name | | Fixed. Those operators now say that they are not implemented |
+| A path of the type `int` or `uint` is null where a `json` value has `-0` | An attribute takes that for 0, and a path does not | Fixed |
+| `freshet embed` calls a namespace replaced that was only deleted. After a real replacement it embeds the new rows, and only then fails | It checks once, as it ends | Fixed. It checks before each page again, and names both causes |
 
 The first showed in one run, and then not in 18 more. It needs both an answer with ids and a node that has not yet noticed the revocation.
+The tester's scripts showed each of the others before its fix. The repository's tests for those were not run without it.
 
 ## What held
 
