@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 721: 0 open, 2 partly fixed, 29 limit, 677 fixed, 11 withdrawn, 2 refuted.
+There are 722: 0 open, 2 partly fixed, 29 limit, 678 fixed, 11 withdrawn, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -514,6 +514,7 @@ There are 721: 0 open, 2 partly fixed, 29 limit, 677 fixed, 11 withdrawn, 2 refu
 | [newer_backup_derails_resumed_restore](newer_backup_derails_resumed_restore.md) | fixed | lost service | A killed restore could not be finished once another backup had run |
 | [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |
 | [old_canary_shuts_sound_namespace](old_canary_shuts_sound_namespace.md) | fixed | lost service | A canary under a disabled version of a key shuts the key's newer namespaces |
+| [old_freeze_shows_in_an_outage](old_freeze_shows_in_an_outage.md) | fixed | lost service | A freeze that was long over stopped a node's queries in the next outage |
 | [one_key_takes_every_connection](one_key_takes_every_connection.md) | fixed | lost service | One key's uploads stalled another's new connections |
 | [one_row_per_title_times_out](one_row_per_title_times_out.md) | fixed | lost service | A limit for each value of a text timed out |
 | [openings_stop_other_tenants](openings_stop_other_tenants.md) | fixed | lost service | One tenant's queries of missing names held up another's writes |

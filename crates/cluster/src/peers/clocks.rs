@@ -29,6 +29,8 @@ struct Reading {
     asked: Instant,
     /// From then until this one, there has always been a recent reading.
     unbroken_since: Instant,
+    /// A pause has been taken into account since it was made.
+    predates_pause: bool,
 }
 
 /// The latest reading of each member's clock.
@@ -44,7 +46,9 @@ impl PeerClocks {
         asked: Instant,
         now: Instant,
     ) -> bool {
-        let before = self.0.get(&peer).copied();
+        // No check goes by an old reading, and this one would show a known pause again.
+        let is_spent = |it: &Reading| it.predates_pause && now - it.asked >= MAX_READING_AGE;
+        let before = self.0.get(&peer).copied().filter(|it| !is_spent(it));
         let Some(theirs) = uptime.checked_sub(before.map_or(uptime, |it| it.uptime)) else {
             return false; // A later reply has overtaken it.
         };
@@ -56,8 +60,13 @@ impl PeerClocks {
             self.0.clear();
         }
         let unbroken_since = self.watched_since(peer, now);
-        self.0.insert(peer, Reading { uptime, asked, unbroken_since });
+        self.0.insert(peer, Reading { uptime, asked, unbroken_since, predates_pause: false });
         was_frozen
+    }
+
+    /// Call it on learning in another way that this process may have been frozen.
+    pub(crate) fn on_pause(&mut self) {
+        self.0.values_mut().for_each(|reading| reading.predates_pause = true);
     }
 
     /// Since when the clock of `peer` would have shown any freeze.
@@ -106,5 +115,19 @@ mod tests {
         assert!(!read(182_000, 110_000, 110_001), "the peer's clock is fast");
         assert!(read(183_150, 110_150, 110_151));
         assert!(!read(183_300, 110_300, 110_301));
+    }
+
+    #[test]
+    fn only_an_old_reading_from_before_a_known_pause_is_not_believed() {
+        let peer = Incarnation { admitted: RosterVersion(1), token: 1 };
+        for (is_known, later, is_shown) in [(true, 20, false), (true, 0, true), (false, 20, true)] {
+            let (mut clocks, start) = (PeerClocks::default(), Instant::default());
+            clocks.shows_freeze(peer, Duration::ZERO, start, start);
+            if is_known {
+                clocks.on_pause();
+            }
+            let now = start + Duration::from_secs(later);
+            assert_eq!(clocks.shows_freeze(peer, Duration::from_secs(60), now, now), is_shown);
+        }
     }
 }
