@@ -204,6 +204,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Independent testers after `format-6`](testers-after-format-6.md)
 - [The promises, with marks and reads in outages](promises-with-marks.md)
 - [The promises, after bulk loads and polls](promises-with-loads.md)
+- [The promises, after outlines and relays](promises-with-outlines.md)
 - [Independent testers of `format-8`](testers-of-format-8.md)
 - [Testers of metadata, models and tokens](testers-of-metadata-and-tokens.md)
 - [Trying to break loads, polls and pages](testers-of-loads-and-pages.md)
