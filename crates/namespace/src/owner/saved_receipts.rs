@@ -180,8 +180,24 @@ pub(crate) async fn store_receipts(
     try_join_all(puts).await
 }
 
+/// The same, but a revoked key stops no deletion. That does without the answers, which the revocation would hide anyway.
+pub(crate) async fn store_receipts_of_swap(
+    collector: &Arc<Collector>,
+    encryption: &Encryption,
+    receipts: Vec<Receipt>,
+    is_deletion: bool,
+) -> Result<Vec<(ReceiptsInfo, Output)>, Error> {
+    let outline = (is_deletion && encryption.is_some()).then(|| without_answers(&receipts));
+    match (store_receipts(collector, encryption, receipts).await, outline) {
+        (Err(Error::KeyRefused(_)), Some(outline)) => {
+            store_receipts(collector, &None, outline).await
+        }
+        (stored, _) => stored,
+    }
+}
+
 /// What may be stored of them outside a customer's key.
-pub(crate) fn without_answers(receipts: &[Receipt]) -> Vec<Receipt> {
+fn without_answers(receipts: &[Receipt]) -> Vec<Receipt> {
     receipts.iter().cloned().map(Receipt::without_answer).collect()
 }
 

@@ -38,7 +38,7 @@ use crate::owner::fence::Saved;
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::retention::{check_room, chosen_period};
 use crate::owner::saved_receipts::{
-    Salvage, find_lost_receipts, find_unloaded_receipts, gaps_for, store_receipts, without_answers,
+    Salvage, find_lost_receipts, find_unloaded_receipts, gaps_for, store_receipts_of_swap,
 };
 use crate::owner::tenure::Tenure;
 use crate::owner::{overdue, purge};
@@ -378,17 +378,7 @@ async fn swap(
     let encryption = if replacement.is_some() { tenure.encryption()? } else { None };
     receipts.extend(issued.clone());
     // If we die with only the receipts stored, the census finds them.
-    let stored = async {
-        let is_keyed_deletion = is_deletion && encryption.is_some();
-        let outline = is_keyed_deletion.then(|| without_answers(&receipts));
-        match (store_receipts(collector, &encryption, receipts).await, outline) {
-            // A revocation stops no deletion, and would hide those answers anyway.
-            (Err(Error::KeyRefused(_)), Some(outline)) => {
-                store_receipts(collector, &None, outline).await
-            }
-            (stored, _) => stored,
-        }
-    };
+    let stored = store_receipts_of_swap(collector, &encryption, receipts, is_deletion);
     let tail = |state: &State| Vec::from_iter(state.tail.iter().map(|entry| entry.position));
     let tail = tenure.replica.read(tail).unwrap_or_default();
     let is_foreign = async { is_deletion && Box::pin(is_log_foreign(tenure, &tail)).await };
