@@ -31,3 +31,8 @@ The guess was that most copies of a decoder came with the futures that call it, 
 
 So the decoders come first. Give each large type one decoder that is not generic, in its own crate, and have the messages and images that hold such a type call that one. Only then can boxing be judged. Time it on a quiet machine: here, the load alone
 moves the total by a fifth.
+
+## With the later features
+
+`02939273` took 47 CPU-minutes, and `cargo install --git` of `902703e9`, from a local URL outside the checkout, took 50. That program served a write and a query. Both ran on a machine whose load was 40-70.
+Of the first's 2,340 s in units, `freshet` with its link took 400, `server` 336, `ownership` 171, `namespace` 127 and `storage` 97, and all other projects' crates 720. Those alone are over half of the aim, so the decoders would not be enough. Nothing more was tried.

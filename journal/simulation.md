@@ -417,7 +417,7 @@ missed that, because a deletion takes the lock for other reasons first. A unit t
 
 ## Fresh seeds after bulk loads and notes of changes
 
-One of a CI run's 200 fresh seeds failed, after 2,200 had passed. So one in a few thousand was bad, and each CI run had about one chance in ten of meeting one. Larger runs found four more bugs, and one mistake of the checker's.
+One of a CI run's 200 fresh seeds failed, after 2,200 had passed. So one in a few thousand was bad, and each CI run had about one chance in ten of meeting one. Larger runs found five more bugs, and one mistake of the checker's.
 
 | Build | Seeds | Failures |
 |---|---|---|
@@ -426,6 +426,7 @@ One of a CI run's 200 fresh seeds failed, after 2,200 had passed. So one in a fe
 | With the first mended | 3,000 from 1799600000000 | None |
 | With both | 3,000 with backups, from 9000001799600000000 | [A copy of an undone deletion](bugs/copy_takes_undone_deletion.md), [a deposed owner's load](bugs/deposed_load_reports_damage.md), and [a floor before the recorded end](bugs/floor_before_recorded_end.md) |
 | The same | 169 from 9000000000001000000 | The checker took a cell of row 0 for the start of its record |
+| `902703e9`, optimised | 3,000 from 1799620010000, and 3,000 with backups from 9000001799620010000 | [An old freeze shows in an outage](bugs/old_freeze_shows_in_an_outage.md) |
 
-Four of the five bugs are where a newer feature meets an older rule that has a second home: a time limit that an outage must stop, twice, the life of a namespace, and the check that damage is no successor's sweep.
-A staged story found none of them. 3,000 seeds cost about two core-hours in a development build.
+Most of the six are where a newer feature meets an older rule that has a second home: a time limit that an outage must stop, twice, the record of a pause, the life of a namespace, and the check that damage is no successor's sweep.
+A staged story found none of them. A seed costs about 2.9 s of CPU in a development build, and an optimised one saved only a fifth.
