@@ -327,3 +327,29 @@ The next table has medians. A difference counts only if it is larger than the ol
 | PUTs a second | 69.7 | 1.5 | 61.9 | **11% fewer** | |
 
 These runs do not show the cause of the added GETs, or of the lower recall.
+
+## `7998131e` against `78f40ed8`
+
+This build has the relays, the outlines and the cheaper searches beside a large tail. The method was as in the last section: release builds on 32 cores of their own, three runs each, in turn. No run missed a request or gave a wrong answer.
+Times are in milliseconds, and the runs are in order.
+
+| | `78f40ed8` | `7998131e` | Beyond the older build's range | Target |
+|---|---|---|---|---|
+| `headline`: query p50 | 3.49, 2.72, 2.72 | 2.18, 2.50, 2.14 | No | |
+| Query p99 | 27.9, 6.98, 7.36 | 5.57, 7.42, 5.50 | No | 6: met in two runs of three |
+| The busiest namespace's p99 | 45.1, 8.58, 9.34 | 7.04, 10.6, 7.04 | No | |
+| Write p50 | 446, 451, 442 | 219, 221, 219 | **51% less** | 230: met |
+| Write p99 | 614, 582, 590 | 258, 260, 258 | **56% less** | 300: met |
+| Cores, with indexers | 17.9, 15.0, 15.1 | 12.7, 14.8, 12.6 | No | 10: **missed** |
+| A query's CPU | 0.834, 0.713, 0.716 | 0.598, 0.693, 0.592 | No | |
+| GETs a second | 434, 403, 403 | 593, 589, 596 | **47% more** | |
+| PUTs a second | 404, 400, 379 | 373, 368, 373 | 7% fewer, narrowly | |
+| The worst recall | 0.998, 0.998, 0.999 | 0.999, 0.998, 0.997 | No | 0.98: met |
+| Cores that the host took | 1.20, 0.04, 0.02 | 0.01, 0.07, 0.01 | | |
+| At 768 dimensions: write p50 | 426, 434, 442 | 215, 217, 217 | **50% less** | 230: met |
+| Write p99 | 557, 573, 573 | 256, 254, 256 | **55% less** | 300: met |
+| `matters`: query p99 | 12.4, 14.0, 15.4 | 6.72, 8.83, 8.32 | **41% less** | 12: met |
+| A query's CPU | 2.08, 2.09, 1.95 | 1.38, 1.66, 1.78 | **20% less** | 1.0: **missed** |
+
+The older build's first run had a busy host, which widens its range. Every run of the newer build took fewer cores than any of the older, but its second only just, and that one's p99 was no better.
+[The bill](the-bill.md) traces the added GETs to the reading back of marks. Later commits changed only takeovers, deletions, clocks, `json` paths and tools, and were not timed.
