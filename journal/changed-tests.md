@@ -705,3 +705,17 @@ A model that made none of them read the changes from `02939273` to `615aea4c`. I
 | The simulation's links to peers, `mirror.pml`, the check of structure, and the benchmarks | A limit that is off by default, one more planted bug, files passed over among crates, threads and digits | As strict, or stricter |
 
 The other changes only add tests, or mend links and names.
+
+Another model that made none of them read the changes from `615aea4c` to `5f3f0bf1`. It ran none of the repository's tests.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `c8cacca4` | The story of a resting namespace runs twice: with all nodes killed, and with only the owner. It judges only the backup's requests | Stricter than `24644ff0`. The case of all nodes is the same, and the unnoted write must again be found after a takeover. But with survivors, any change to the notes that name the namespace excuses every listing of it, even an earlier one. That half is still **looser** than at first, and nothing shows that it is ever judged |
+| `6ca4f713` | Both commits of a load carry the same idempotency key | Stricter: the statuses and rows are the same, and the 403 may not become that key's answer. The test no longer sends a forbidden commit without a key, which the same line refuses |
+| `441a7138` (`caught.toml`) | 50 seeds are refreshed | As strict: the 94 bugs are the same, and these seeds are only tried first |
+| `e15b651c`, `d15bed11`, `13038a71` | Two new tests, and a check of `-0` at a path after a test's old ones | Stricter. No old line changed |
+| `3287dfa6` | The list of promises gains F32, a clause each in W26 and CK7, and eight tests | Stricter. The tests exist, and CK7's exception limits only its new clause. The manual has a second exception, for a write that an earlier release left unindexed |
+| The [mixed checker's](promises-with-outlines.md#how-the-checkers-were-adapted) model | It takes the declaration `int` for a `float` only if that has widened | Stricter than taking it for any `float`, which was wrong by [the manual](../docs/api/writing.md). Each case still has one allowed outcome. A copy counts as widened if any version of its source with the same rows and schema was, which is slightly **looser** than asking the version copied |
+
+That rule was also tried with `curl` on `5f3f0bf1`. The declaration got a 200 for a widened attribute and its copy, and a 400 for a `float` that was new, or dropped and added again.
+One case differs. If an attribute's first write has `1` and then `0.5`, the manual and the model have it widen, but a later `int` gets a 400. The checker sends no such write.
