@@ -64,9 +64,25 @@ acknowledged writes and 47,841 answers. Beside them, three clients copy a source
 *Revoked* is new too. Every 6-12 s a key is revoked while 24 namespaces are written under it. Each is deleted, made anew, and sent its old calls.
 Those must change nothing and get their first answer, or "outcome unknown" if that listed ids. No name met the manual's exception for a node that has just died.
 
+## After the last fixes
+
+Another model that wrote none of the code ran both checkers on a debug build of `5f3f0bf1`, the four side by side on eight cores, at a machine's load of about 40.
+The seeds were drawn at random, and no run failed or was void. Faults lasted 280 s in *check* and 260 s in *mixed*, where the defaults are 420 and 300.
+*Check* ran unchanged at a pace of 0.4, with `--reads-in-outages` only where it had sponsors. *Mixed* was adapted as below.
+
+| Checker | Seed | Settings | Outcome |
+|---|--:|---|---|
+| check | 947327 | default | 29 faults. All 55 promises that were tried hold. 533 reads were answered in outages of the bucket |
+| check | 803282 | default, `--sponsors 0` | 23 faults. All 56 hold |
+| mixed | 128997 | spread | 28 faults. All 144 hold. Two of ten purges were not done in time, as in find 3 |
+| mixed | 121974 | followed, `--sponsors 0` | 26 faults. All 140 hold |
+
+Runs this short do not deal every kind of fault. The first had no frozen clock, and the second no long outage of the bucket. The third had a freeze and then killed the bucket,
+but nothing shows that any run reached [the last fix](bugs/old_freeze_shows_in_an_outage.md). *Check* tried no deadline of a purge (D1, D3, D4). *Relays* and *revoked* were not run again.
+
 ## How the checkers were adapted
 
-Nobody else has reviewed these changes, or the new checkers. No limit or timing was changed, and *check* ran unchanged, with `--reads-in-outages` at a pace of 0.4.
+Only the rule for `int` has been [reviewed](changed-tests.md), and not the other changes or the new checkers. No limit or timing was changed, and *check* ran unchanged, with `--reads-in-outages` at a pace of 0.4.
 
 - The mixed checker was adapted [as before](promises-with-loads.md#how-the-checkers-were-adapted): for the lease, shared keys, 424s, fetches, restores,
   the widening of an `int`, and its unknown tokenizer. Only an idempotency key is replaced after a 424, so the deferred deletion of find 1 was never made anew.
@@ -78,7 +94,7 @@ Nobody else has reviewed these changes, or the new checkers. No limit or timing 
 
 ## What was not shown
 
-- **No commit after `902703e9` was checked.** On it, *check* and *mixed* ran only with sponsors.
+- **No commit after `5f3f0bf1` was checked,** and none after `902703e9` with *relays* or *revoked*.
 - Times of recovery (L50), and how many requests a throttled bucket gets.
 - Relays on full links, or with more than five followers.
 - Bulk loads, polls, following backups, tokens and `among`.
