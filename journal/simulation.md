@@ -427,6 +427,7 @@ One of a CI run's 200 fresh seeds failed, after 2,200 had passed. So one in a fe
 | With both | 3,000 with backups, from 9000001799600000000 | [A copy of an undone deletion](bugs/copy_takes_undone_deletion.md), [a deposed owner's load](bugs/deposed_load_reports_damage.md), and [a floor before the recorded end](bugs/floor_before_recorded_end.md) |
 | The same | 169 from 9000000000001000000 | The checker took a cell of row 0 for the start of its record |
 | `902703e9`, optimised | 3,000 from 1799620010000, and 3,000 with backups from 9000001799620010000 | [An old freeze shows in an outage](bugs/old_freeze_shows_in_an_outage.md) |
+| `5f3f0bf1`, with all those mended | 4,000 from 1799620013000, and 3,000 with backups from 9000001799620013000 | None |
 
 Most of the six are where a newer feature meets an older rule that has a second home: a time limit that an outage must stop, twice, the record of a pause, the life of a namespace, and the check that damage is no successor's sweep.
 A staged story found none of them. A seed costs about 2.9 s of CPU in a development build, and an optimised one saved only a fifth.
