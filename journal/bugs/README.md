@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 722: 0 open, 2 partly fixed, 29 limit, 678 fixed, 11 withdrawn, 2 refuted.
+There are 723: 0 open, 2 partly fixed, 29 limit, 679 fixed, 11 withdrawn, 2 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -598,6 +598,7 @@ There are 722: 0 open, 2 partly fixed, 29 limit, 678 fixed, 11 withdrawn, 2 refu
 | [wide_rows_outgrow_their_charge](wide_rows_outgrow_their_charge.md) | fixed | lost service | A backlog of single wide rows took three times its charge |
 | [wide_rows_outlast_their_job](wide_rows_outlast_their_job.md) | fixed | lost service | Indexing wide rows took the square of their width, so that a fold could run out of time |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | fixed | lost service | A witness that was away holds a request's old note against it |
+| [write_remakes_moved_folder](write_remakes_moved_folder.md) | fixed | lost service | A write that was under way as the store's folder was moved made that folder again |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [abandoned_fanout_names_nothing](abandoned_fanout_names_nothing.md) | fixed | broken promise | An abandoned query across namespaces was logged without their names |
 | [abandoned_snapshot_delays_purge](abandoned_snapshot_delays_purge.md) | fixed | broken promise | An abandoned query across namespaces kept deleted rows on a cache disk past their deadline |

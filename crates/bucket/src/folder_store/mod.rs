@@ -193,8 +193,30 @@ fn remove_if_abandoned(partial: &Path) -> io::Result<()> {
     }
 }
 
+/// Creates `folder` and those above it, but never `existing`, which may have been moved since it was seen.
+fn create_folders(folder: &Path, existing: Option<&Path>) -> io::Result<()> {
+    let Some(existing) = existing else {
+        return DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    };
+    if folder.is_dir() {
+        return Ok(());
+    }
+    let below = Vec::from_iter(folder.ancestors().take_while(|it| *it != existing));
+    below.into_iter().rev().try_for_each(|it| {
+        DirBuilder::new()
+            .mode(0o700)
+            .create(it)
+            .or_else(|error| it.is_dir().then_some(()).ok_or(error))
+    })
+}
+
 /// `None` if the precondition is false.
-fn write(root: &Path, path: &Path, body: &[u8], when: &Precondition) -> io::Result<Option<Tag>> {
+fn write(
+    (root, has_existed): (&Path, bool),
+    path: &Path,
+    body: &[u8],
+    when: &Precondition,
+) -> io::Result<Option<Tag>> {
     let folder = path.parent().unwrap_or(root);
     let holds = || {
         io::Result::Ok(*when == Precondition::None || when.holds_for(read(path, None)?.as_ref()))
@@ -205,7 +227,7 @@ fn write(root: &Path, path: &Path, body: &[u8], when: &Precondition) -> io::Resu
     if !holds()? {
         return refuse();
     }
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    create_folders(folder, has_existed.then_some(root))?;
     let mut partial = create_partial(folder)?;
     partial.write_all(body)?;
     partial.as_file().sync_all()?;
@@ -315,11 +337,12 @@ impl Store for FolderStore {
 
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {
         let (path, keeps_room) = (self.path(key), self.layout == Layout::Cluster);
+        let has_existed = self.has_existed.clone();
         let written = self.run(move |root| {
             if keeps_room {
                 Room::around(root).check(body.len() as u64)?;
             }
-            write(root, &path, &body, &when)
+            write((root, has_existed.load(Relaxed)), &path, &body, &when)
         });
         written.await?.ok_or(StoreError::Refused)
     }

@@ -117,3 +117,14 @@ async fn a_clusters_listing_hides_partial_files_and_removes_those_of_dead_writer
     assert_eq!(files.list("", None, 9).await.unwrap(), []);
     assert!(live.exists() && !dead.exists());
 }
+
+#[test]
+fn a_write_that_is_under_way_as_the_folder_is_moved_does_not_make_it_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let root = folder.path().join("moved/store");
+    let put = |key, has_existed| {
+        super::write((&root, has_existed), &root.join(key), b"rows", &Precondition::None).is_ok()
+    };
+    assert!(!put("a/b/c", true) && !put("c", true) && !folder.path().join("moved").exists());
+    assert!(put("a/b/c", false) && put("d/e/f", true));
+}
