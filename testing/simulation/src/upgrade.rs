@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_storage::features::{BASELINE, FORMAT_8};
+use freshet_storage::features::{BASELINE, FORMAT_8, FORMAT_9};
 use tokio::time::sleep;
 
 use crate::Plan;
@@ -18,9 +18,12 @@ pub(crate) async fn found_without_newest_feature(world: &Arc<World>, plan: &Plan
     fleet.stop(0).await;
 }
 
-/// Turns it on at some moment `within` that time.
+/// Turns the features since the baseline on, one after the other, at moments `within` that time.
 pub(crate) async fn turn_newest_feature_on(world: &World, within: Duration) {
-    sleep(world.dice.millis(0..=within.as_millis() as u64)).await;
-    world.change_roster(|roster| _ = roster.features.insert(FORMAT_8.name.into()));
+    let first = world.dice.millis(0..=within.as_millis() as u64);
+    for (feature, wait) in [(FORMAT_8, first), (FORMAT_9, within.saturating_sub(first) / 2)] {
+        sleep(wait).await;
+        world.change_roster(|roster| _ = roster.features.insert(feature.name.into()));
+    }
     metrics::counter!("features turned on under load").increment(1);
 }

@@ -34,9 +34,15 @@ pub const FORMAT_7: Feature = Feature {
     summary: "Allows the newer records of copies, restores and kept pasts.",
 };
 
-/// What the last release would misread. None of it is stored until this is on, so that release's
-/// cluster can be upgraded one process at a time, and rolled back.
+/// The same for a build whose newest feature is [`FORMAT_7`]. None of it is stored until this is on.
 pub const FORMAT_8: Feature = Feature {
     name: "format-8",
+    summary: "Allows tenants, nested JSON, models, bulk loads and polling for changes.",
+};
+
+/// What the last release would misread. None of it is stored until this is on, so that release's
+/// cluster can be upgraded one process at a time, and rolled back.
+pub const FORMAT_9: Feature = Feature {
+    name: "format-9",
     summary: "Allows the stored forms and messages that are new in this release.",
 };

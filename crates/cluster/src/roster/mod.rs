@@ -19,7 +19,7 @@ use freshet_format::{Damaged, DecodeError, Feature, Unknown};
 use freshet_host::Host;
 use serde::{Deserialize, Serialize};
 
-use self::formats::{CORRECTIONS, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8};
+use self::formats::{CORRECTIONS, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8, FORMAT_9};
 
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";
@@ -182,7 +182,7 @@ pub struct Roster {
 impl Stored for Roster {
     const MAGIC: [u8; 4] = *b"FROS";
     const IS_REWRITTEN: bool = true;
-    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8];
+    const FEATURES: &[Feature] = &[CORRECTIONS, FORMAT_5, FORMAT_6, FORMAT_7, FORMAT_8, FORMAT_9];
 
     /// That keeps an older build's tools from rewriting the roster, and not only its members.
     fn required_features(&self) -> Vec<Feature> {

@@ -328,7 +328,7 @@ fn a_bulk_load_keeps_to_its_keys_share_of_a_model_and_holds_up_no_query() {
 #[test]
 fn no_embedding_is_declared_while_an_older_node_could_own_the_namespace() {
     tell(
-        |plan| plan.features = &features::ALL[..features::ALL.len() - 1],
+        |plan| plan.features = features::BASELINE,
         async |client| {
             let schema = json!({"text": {"type": "string", "embed": "plain"}});
             let (status, refusal) = post(client, "namespaces/a", json!({"schema": schema})).await;

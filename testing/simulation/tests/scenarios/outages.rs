@@ -153,7 +153,7 @@ fn the_end_of_an_outage_has_no_head_read() {
 fn an_outage_stops_queries_if_death_is_presumed_or_the_newest_feature_is_off() {
     let presuming = |plan: &mut Plan| (plan.sponsors, plan.presumes_death) = (3, true);
     let older = |plan: &mut Plan| {
-        (plan.sponsors, plan.features) = (3, &features::ALL[..features::ALL.len() - 1]);
+        (plan.sponsors, plan.features) = (3, features::BASELINE);
     };
     for (adjust, answers_for) in [(presuming as fn(&mut Plan), 1_500), (older, 500)] {
         tell(adjust, async |client| {
