@@ -18,6 +18,13 @@ const MAX_HASHES: usize = MAX_ROW_WORDS * 3 / 2;
 const RECENT_HASHES: usize = 1 << 16;
 const SORTING_NANOS_PER_HASH: u64 = 30;
 
+/// Checks a row against every limit on one row. Binding does so for each upsert, whichever way that takes into the
+/// namespace. Whoever applies a patch must, since patches can make a row larger than any one request was.
+pub fn check_row(row: &Document) -> Result<(), Error> {
+    check_row_arrays(row)?;
+    check_row_text(row)
+}
+
 /// Checks a row against [`MAX_ROW_TEXT_BYTES`], [`MAX_ROW_WORDS`] and [`MAX_JOINS`].
 pub fn check_row_text(row: &Document) -> Result<(), Error> {
     let bytes: usize = row.attributes.iter().flat_map(|(_, it)| it.texts()).map(str::len).sum();

@@ -7,6 +7,7 @@ use super::binder::{Binder, Purpose};
 use super::deriving::{add_paths_to, guards_of_widening};
 use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS, MAX_SHORT_ID_BYTES};
 use super::packed::to_packed;
+use super::row_text::check_row;
 use super::table::{check_distinct, check_value_count};
 use super::{Declaration, DeclaredType, Expression, Literal, Supplied, Table, VECTOR, embedding};
 use crate::{
@@ -364,6 +365,7 @@ fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> 
     }
     let derivations = schema.derivations(0);
     documents.iter_mut().for_each(|document| derivations.complete(document));
+    documents.iter().try_for_each(check_row)?;
     Ok(documents)
 }
 
