@@ -12,14 +12,25 @@ use crate::encryption::{EncryptionBody, parse_encryption};
 use crate::json::{Later, Members, Object, as_text, parse_body, parse_part, refuse_later};
 use crate::list::{ListRequest, parse_list};
 
+/// The end of the year 9999.
+const LAST_STAMP: u64 = 253_402_300_799_999;
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct CopySource {
     source_namespace: String,
-    as_of: Option<String>,
+    as_of: Option<Instant>,
     source_region: Later,
     source_api_key: Later,
     dest_encryption: Option<Object<EncryptionBody>>,
+}
+
+/// A time, or the `since` of a bulk load.
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a time, or a number of milliseconds since 1970")]
+enum Instant {
+    Text(String),
+    Milliseconds(u64),
 }
 
 impl CopySource {
@@ -32,7 +43,11 @@ impl CopySource {
         if kind == CopyKind::Branch && encryption.as_ref().is_some_and(Option::is_some) {
             refuse!("a branch has its source's key: for another, copy the namespace");
         }
-        let as_of = match self.as_of.as_deref().map(parse_datetime) {
+        let stamp = |instant| match instant {
+            Instant::Text(text) => parse_datetime(&text),
+            Instant::Milliseconds(stamp) => (stamp <= LAST_STAMP).then_some(stamp as i64),
+        };
+        let as_of = match self.as_of.map(stamp) {
             Some(None) => refuse!("`as_of` must be a time such as \"2027-01-08T09:30:00Z\""),
             as_of => as_of.flatten(),
         };

@@ -136,6 +136,8 @@ pub struct State {
     pub(crate) has_remains: bool,
     /// Likewise: whether the name has ever been deleted, so that garbage of it may be left.
     pub(crate) was_deleted: bool,
+    /// Likewise: how often the name has been deleted or purged.
+    pub(crate) erasures: u64,
     /// The first slot of the current epoch that is not applied.
     pub(crate) end: Position,
     /// The generation and the revision of the last head that it followed.
@@ -393,6 +395,7 @@ impl State {
             pinned_replicas,
             has_remains: head.has_remains(),
             was_deleted: head.is_deleted(),
+            erasures: head.loads.erasures(),
             end: epoch.start(),
             generation,
             revision,

@@ -12,10 +12,19 @@ use crate::registry::owned::Owned;
 
 impl Namespaces {
     /// Begins a load, or takes up one that was left.
-    pub async fn begin_load(&self, call: &Call, terms: LoadTerms) -> Result<LoadStatus, Failure> {
+    pub async fn begin_load(
+        &self,
+        call: &Call,
+        terms: LoadTerms,
+        identity: Identity,
+    ) -> Result<LoadStatus, Failure> {
         let intent = Intent { creation: Creation::Always, ..Intent::existing(call.may_claim) };
         let owned = self.registry.open(&call.name, intent, call.deadline).await?;
-        owned.for_request().loads().begin(call, terms, &self.local_indexer).await
+        owned
+            .for_request()
+            .loads()
+            .begin(call, (terms, identity.stored_key()), &self.local_indexer)
+            .await
     }
 
     /// Stores a part, unless `admit` refuses it, given the logical size of the load so far.
@@ -53,7 +62,7 @@ impl Namespaces {
     pub async fn abort_load(&self, call: &Call, id: LoadId) -> Result<(), Failure> {
         match self.open(call).await {
             Err(Failure::Error(Error::NotFound(_))) => Ok(()),
-            opened => opened.map(|owned| owned.for_request().loads().abort(id)),
+            opened => Ok(opened?.for_request().loads().abort(call, id).await?),
         }
     }
 

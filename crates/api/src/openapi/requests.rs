@@ -290,7 +290,7 @@ fn batch() -> Value {
 fn copy_source() -> Value {
     object(&["source_namespace"], [
         ("source_namespace", named("Name"), "The namespace to copy."),
-        ("as_of", with(string(), "format", "date-time"), "Leaves out every later change."),
+        ("as_of", either(&[with(string(), "format", "date-time"), unsigned()]), "Leaves out every later change. A number is milliseconds since 1970."),
         ("dest_encryption", named("Encryption"), "At rest."),
     ])
 }

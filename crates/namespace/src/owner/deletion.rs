@@ -73,7 +73,7 @@ pub(crate) async fn is_log_foreign(tenure: &Tenure, log: &[Position]) -> bool {
     matches!(host.timeout(LOG_CHECK_LIMIT, found).await, Ok(Ok(true)))
 }
 
-/// Dates the point of a deletion anew, if its slack is used up. The swap for that may be late by as much again,
+/// Dates the point of a deletion or a replacement anew, if its slack is used up. The swap for that may be late by as much again,
 /// up to `most_delay`. The caller holds the head's lock.
 pub(crate) async fn renew_point(
     tenure: &Tenure,
@@ -83,11 +83,8 @@ pub(crate) async fn renew_point(
 ) -> Result<(), Error> {
     let now = tenure.context.bucket.time_of_day();
     // It may have expired meanwhile.
-    let Some((id, kept)) =
-        saved.head.undeletable(i64::MIN).and_then(|it| Some((it.id, it.retained?)))
-    else {
-        return Ok(());
-    };
+    let point = saved.head.restore_points.before_deletion(saved.head.stamp(), i64::MIN);
+    let Some((id, kept)) = point.and_then(|it| Some((it.id, it.retained?))) else { return Ok(()) };
     let used = Duration::from_millis(now.saturating_sub(kept.grown_at).max(0) as u64);
     if used <= slack(kept.period.saturating_sub(used), kept.is_by_default).max(SLOW_DELETION) {
         return Ok(());

@@ -18,6 +18,7 @@ mod inherited_keys;
 pub(crate) mod leaving;
 mod live_keys;
 pub(crate) mod load;
+mod load_notes;
 mod outlines;
 mod overdue;
 pub(crate) mod part;
@@ -83,7 +84,7 @@ pub struct Owner {
     collector: Arc<Collector>,
     outgoing_copies: Arc<OutgoingCopies>,
     borrower: Arc<Borrower>,
-    loads: Loads,
+    loads: Arc<Loads>,
 }
 
 impl Owner {
@@ -108,7 +109,7 @@ impl Owner {
         if !state.documents.borrowed_segments().is_empty() {
             borrower.start();
         }
-        let loads = Loads::new(tenure.clone(), collector.clone());
+        let loads = Arc::new(Loads::new(tenure.clone(), collector.clone()));
         Self { replica, tenure, writer, publisher, collector, outgoing_copies, borrower, loads }
     }
 
@@ -271,9 +272,6 @@ impl Owner {
         change: PurgeChange,
     ) -> Result<PurgeStatus, Failure> {
         purge::check_change(change, &self.tenure.context.settings)?;
-        if change == PurgeChange::Now {
-            self.loads.cancel();
-        }
         let can_never_finish = purge::can_never_finish(&self.tenure).await?;
         let status = match described(&self.writer.change_purging(call, identity, change).await?) {
             Some(status) => status,
@@ -353,12 +351,11 @@ impl Owner {
 
     /// Deletes the namespace.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
-        self.loads.cancel();
         self.writer.delete(call, identity).await
     }
 
     /// The bulk loads that it is receiving.
-    pub fn loads(&self) -> &Loads {
+    pub fn loads(&self) -> &Arc<Loads> {
         &self.loads
     }
 
@@ -471,7 +468,7 @@ impl Owner {
         staged: &mut StagedCopy,
     ) -> Result<WriteOutcome, Failure> {
         self.borrower.start();
-        self.writer.replace(call, identity, allowed, || staged.take()).await
+        self.writer.replace(call, identity, allowed, || staged.offer()).await
     }
 
     /// The outcome of an earlier change with this idempotency key, once that change is committed.

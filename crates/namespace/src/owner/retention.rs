@@ -48,10 +48,13 @@ pub(crate) fn slack(period: Duration, is_by_default: bool) -> Duration {
 }
 
 /// Refuses to delete or replace the namespace while its `head` has no room for the past that this would leave.
-pub(crate) fn check_room(tenure: &Tenure, head: &Head) -> Result<(), Error> {
+pub(crate) fn check_room(tenure: &Tenure, head: &Head, is_deletion: bool) -> Result<(), Error> {
     let Some(full_until) = head.restore_points.full_until() else { return Ok(()) };
+    let Some(rows) = tenure.replica.documents()?.snapshot().map(|it| it.size().rows) else {
+        return Ok(());
+    };
     let period = chosen_period(&tenure.context, &head.properties);
-    if period.is_none_or(|it| it.is_zero()) || tenure.replica.documents()?.snapshot().is_none() {
+    if period.map_or(is_deletion || rows == 0, |it| it.is_zero()) {
         return Ok(());
     }
     let reason = "this name has been deleted too often within its retention: wait for its oldest \

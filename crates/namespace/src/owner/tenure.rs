@@ -350,6 +350,7 @@ impl Tenure {
         if self.inherited_end.is_some() {
             head.record_ends_before(self.epoch);
         }
+        head.loads.expire(self.context.bucket.time_of_day());
         head
     }
 

@@ -238,6 +238,7 @@ impl Replica {
                 state.pinned_replicas = head.pinned_replicas;
                 state.has_remains = head.has_remains();
                 state.was_deleted = head.is_deleted();
+                state.erasures = head.loads.erasures();
             }
             update.install(state, after)
         })?;

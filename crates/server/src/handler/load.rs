@@ -32,7 +32,7 @@ impl Loading<'_> {
                     self.check_may_replace()?;
                 }
                 self.check_may_create().await?.map_or(Ok(()), Err)?;
-                Some(namespaces.begin_load(call, terms).await?)
+                Some(namespaces.begin_load(call, terms, owner.identity(work).await).await?)
             }
             LoadStep::Stage(id, part) => Some(self.stage(id, part, facts).await?),
             LoadStep::Finish(id, end) => Some(namespaces.finish_load(call, id, end).await?),

@@ -10,6 +10,7 @@ pub mod digests;
 pub mod failed_opens;
 pub mod hints;
 pub mod life;
+pub mod loads;
 pub mod mirroring;
 pub mod needs;
 pub mod old_entries;
@@ -38,6 +39,7 @@ pub use crate::head::contents::Contents;
 use crate::head::digests::Digests;
 use crate::head::failed_opens::FailedOpens;
 use crate::head::hints::{Erasure, SizeHint};
+use crate::head::loads::UnfinishedLoads;
 use crate::head::mirroring::{Mirroring, RecordedEnds};
 use crate::head::old_entries::OldEntries;
 use crate::head::restore_points::{RestorePoint, RestorePoints};
@@ -47,7 +49,7 @@ pub use crate::position::Generation;
 use crate::position::{Epoch, Position};
 use crate::retention::copies::{Copies, FinishedCopy};
 use crate::retention::loan::Loan;
-use crate::retention::purging::{PurgeRequest, Purging};
+use crate::retention::purging::Purging;
 
 /// Each open epoch costs a takeover one seal. A head with more than this is not one of ours.
 const MAX_OPEN_EPOCHS: u32 = 1 << 20;
@@ -176,6 +178,12 @@ pub struct Head {
     /// The latest restores that filled the name.
     #[serde(default, skip_serializing_if = "Restores::is_empty")]
     pub restores: Restores,
+    /// The bulk loads that have begun and not ended.
+    #[serde(default, skip_serializing_if = "UnfinishedLoads::is_empty")]
+    pub loads: UnfinishedLoads,
+    /// The [date](Purging::asked_at) of a purge since whose request the name has had rows, which it need not remove.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outdated_purge: Option<i64>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -337,6 +345,8 @@ impl Head {
             was_staged: false,
             restored_from: None,
             restores: Restores::default(),
+            loads: UnfinishedLoads::default(),
+            outdated_purge: None,
             unknown: Unknown::NONE,
         }
     }
@@ -459,12 +469,13 @@ impl Head {
         self.owner.is_none() && !self.has_open_log()
     }
 
-    /// Whether an owner would find nothing: no documents, no past, and nothing for a resent change.
+    /// Whether an owner would find nothing: no documents, no past, no load, and nothing for a resent change.
     pub fn is_blank(&self) -> bool {
         self.contents.is_none()
             && !self.has_open_log()
             && self.receipts.is_empty()
             && !self.has_remains()
+            && !self.loads.are_under_way()
     }
 
     /// Whether it keeps any of the namespace's past, or a purge of that is not done.
@@ -480,17 +491,6 @@ impl Head {
     /// Whether it has been a namespace or has had the rows of an unfinished copy or restore, and is no namespace now.
     pub fn is_deleted(&self) -> bool {
         self.contents.is_none() && (self.generation != Generation::default() || self.was_staged)
-    }
-
-    /// Makes an unused name one that has to be purged, since a copy or a restore is about to store rows under it.
-    /// Says whether that changed anything.
-    pub fn note_staging(&mut self) -> bool {
-        if self.contents.is_some() {
-            return false;
-        }
-        let was_unused = !self.is_deleted();
-        self.was_staged |= was_unused;
-        self.erasure.take().is_some() || was_unused
     }
 
     /// What it says to those who list it, or ask about its purging.
@@ -513,16 +513,6 @@ impl Head {
             deleted_at: self.deleted_at.filter(|it| self.is_deleted() && !is_outdated(*it)),
             purged_at: erasure.map(|it| it.purged_at),
             ..self.contents.as_ref().map(|it| hints::measure(it, self.size)).unwrap_or_default()
-        }
-    }
-
-    /// Ends the purge on request, whose garbage has gone. One that was made meanwhile has yet to be indexed, and stays.
-    pub fn finish_purge(&mut self, now: i64) {
-        let ended = self.purging.request.take_if(|it| matches!(it, PurgeRequest::Rewrite(_)));
-        let is_gone = self.is_deleted() && self.restore_points.is_empty();
-        if ended.is_some() && is_gone && self.overview().purged_at.is_none() {
-            let purged_at = now.max(self.stamp());
-            self.erasure = Some(Erasure { generation: self.generation, purged_at });
         }
     }
 

@@ -30,7 +30,7 @@ pub struct Purging {
     pub tombstones_since: Vec<(ObjectId, i64)>,
     /// A purge that was asked for, until it is done.
     pub request: Option<PurgeRequest>,
-    /// The store's time of day when the last was asked for, or begun again by a deletion. Only `format-7` has it.
+    /// The store's time of day when the last was asked for. Only `format-7` has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub asked_at: Option<i64>,
 }

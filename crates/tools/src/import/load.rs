@@ -1,11 +1,14 @@
 //! An import as a bulk load, which bypasses the log. No row shows until all do.
 //!
 //! The node keeps what it has been sent, and a digest of that. So a later run needs no notes of its own: it reads the
-//! same files, and sends only what follows, if the digests agree.
+//! same files, and sends only what follows, if the digests agree. If the namespace has been written, deleted or purged
+//! since the earlier run began, the node refuses that later one.
+
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use freshet_model::Name;
-use freshet_model::request::{LoadRefusal, format_datetime, parse_datetime};
+use freshet_model::request::{LoadRefusal, format_datetime};
 use indicatif::{HumanCount, ProgressBar};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -16,6 +19,8 @@ use crate::remote::{NOT_A_NODE, Remote};
 
 /// A load begins again whenever its namespace changes owner, up to so many times in all.
 const MAX_ATTEMPTS: usize = 5;
+/// A node waits longer than this for a load's next step, however it is set up.
+const MAX_IDLE: Duration = Duration::from_secs(10);
 
 /// What a user has asked of a load.
 pub(super) struct Terms {
@@ -56,10 +61,23 @@ fn status(load: Value) -> Result<Status> {
     Status::deserialize(load).context(NOT_A_NODE)
 }
 
-/// What a load that began now would have as its `since`.
-async fn last_change(remote: &Remote, name: &Name) -> Result<i64> {
-    let Some(metadata) = remote.metadata(name).await? else { return Ok(0) };
-    metadata["updated_at"].as_str().and_then(parse_datetime).context(NOT_A_NODE)
+/// Without the `since` of an earlier attempt, a write that came during that one would be lost to the next.
+async fn begin(import: &Import<'_>, terms: &Terms, since: Option<i64>) -> Result<Status> {
+    let label = terms.can_read_again.then_some(&terms.label);
+    let begin = json!({"step": "begin", "label": label, "replace": terms.replaces, "since": since});
+    let reply = import.remote.write(import.name, json!({"load": begin}).to_string().into()).await?;
+    let begun = answer(reply).context(NotBegun);
+    let is_of_earlier_run = |error: &anyhow::Error| {
+        let refusal = error.downcast_ref();
+        since.is_none() && matches!(refusal, Some(LoadRefusal::Overtaken | LoadRefusal::Cancelled))
+    };
+    match begun {
+        Err(error) if is_of_earlier_run(&error) => Err(error.context(
+            "an earlier import of these files did not finish, and is now given up: to load them \
+             all the same, run the command again",
+        )),
+        begun => status(begun?),
+    }
 }
 
 /// Loads the rows that `open` gives, which it is asked for anew if the load must begin again.
@@ -69,31 +87,28 @@ pub(super) async fn run(
     open: impl Fn() -> Result<Rows>,
     bar: &ProgressBar,
 ) -> Result<Count> {
-    let (remote, name) = (import.remote, import.name);
-    let label = terms.can_read_again.then_some(&terms.label);
-    // Opening can take long, as when it waits for a pipe. A write that comes meanwhile must still refuse the load.
-    let mut since = if terms.replaces { Some(last_change(remote, name).await?) } else { None };
+    let mut since = None;
     for attempt in 1.. {
-        let rows = open()?;
-        let begin =
-            json!({"step": "begin", "label": label, "replace": terms.replaces, "since": since});
-        let reply = remote.write(name, json!({"load": begin}).to_string().into()).await?;
-        let begun = status(answer(reply).context(NotBegun)?)?;
-        // Without this, a write that came during one attempt would be lost to the next.
+        // Opening can take long, as when it waits for a pipe. A change that comes meanwhile must refuse the load too.
+        let mut begun = begin(import, terms, since).await?;
         since = Some(begun.since);
-        if begun.end > 0 {
-            let kept = HumanCount(begun.rows);
-            bar.suspend(|| eprintln!("going on with a load that has {kept} rows already"));
+        let (opening, rows) = (Instant::now(), open());
+        if rows.is_ok() && opening.elapsed() > MAX_IDLE {
+            begun = begin(import, terms, since).await?;
         }
-        let id = begun.id.clone();
-        let error = match send_all(import, begun, rows, bar).await {
+        let abort = json!({"step": "abort", "id": begun.id});
+        let error = match async { send_all(import, begun, rows?, bar).await }.await {
             Ok(count) => return Ok(count),
             Err(error) => error,
         };
-        // If the cluster is out of reach, the load stays for the next run.
-        let _ = step(&remote.impatient(), name, json!({"step": "abort", "id": id})).await;
-        let is_lost = error.is::<Diverged>() || error.downcast_ref() == Some(&LoadRefusal::Unknown);
-        if !is_lost || !terms.can_read_again || attempt == MAX_ATTEMPTS {
+        let is_lost = error.downcast_ref() == Some(&LoadRefusal::Unknown);
+        let goes_on =
+            (is_lost || error.is::<Diverged>()) && terms.can_read_again && attempt < MAX_ATTEMPTS;
+        // An abort makes the cluster forget what the load began after. If that is out of reach, it stays for the next run.
+        if !(is_lost && goes_on) {
+            let _ = step(&import.remote.impatient(), import.name, abort).await;
+        }
+        if !goes_on {
             return Err(error);
         }
         bar.suspend(|| eprintln!("beginning again, since {}", error.root_cause()));
@@ -108,6 +123,10 @@ async fn send_all(
     bar: &ProgressBar,
 ) -> Result<Count> {
     let (remote, name, id, since) = (import.remote, import.name, begun.id.clone(), begun.since);
+    if begun.end > 0 {
+        let kept = HumanCount(begun.rows);
+        bar.suspend(|| eprintln!("going on with a load that has {kept} rows already"));
+    }
     let mut sender =
         import.sender_to(rows, Some(Parts::after(begun.id, begun.end, begun.digest)))?;
     while sender.advance().await? {

@@ -13,7 +13,6 @@ pub(super) fn check_deletion_is_kept(old: &[u8], new: &[u8], now: i64) {
     let (Ok(old), Ok(new)) = (Head::decode(old), Head::decode(new)) else { return };
     let now = now + STORE_CLOCK_TOLERANCE.as_millis() as i64;
     let expiry = |head: &Head| Some(head.undeletable(now)?.retained?.expiry());
-    // A deletion puts a running purge back to this stage too, but the next stage follows before anything is let go.
     let is_asked_for = matches!(new.purging.request, Some(PurgeRequest::Index(_)));
     if new.revision == old.revision + 1 && new.generation == old.generation && !is_asked_for {
         // A head from another story's bucket may be dated in this one's future.

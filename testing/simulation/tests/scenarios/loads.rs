@@ -10,12 +10,12 @@ use super::copies::with_mark;
 use super::*;
 
 /// A segment for every part or two.
-fn adjust(plan: &mut Plan) {
+pub(super) fn adjust(plan: &mut Plan) {
     (plan.settings.backlog_limit_bytes, plan.settings.purge_within) = (8 << 10, ms(8_000));
 }
 
 /// Each overwrites half of the rows of the one before.
-fn parts(client: &Client, count: u64) -> Vec<Batch> {
+pub(super) fn parts(client: &Client, count: u64) -> Vec<Batch> {
     let part = |number: u64| Batch {
         stamp: client.unique(),
         upserts: (100 + 8 * number..116 + 8 * number).collect(),
@@ -25,7 +25,7 @@ fn parts(client: &Client, count: u64) -> Vec<Batch> {
 }
 
 /// Sends `parts` from the last to the first.
-async fn stage<'a>(client: &'a Client, terms: Value, parts: &[Batch]) -> Load<'a> {
+pub(super) async fn stage<'a>(client: &'a Client, terms: Value, parts: &[Batch]) -> Load<'a> {
     let load = Load::begin(client, NAME, terms).await.unwrap();
     for (number, part) in parts.iter().enumerate().rev() {
         load.stage(number as u64, part).await.unwrap();
@@ -34,7 +34,7 @@ async fn stage<'a>(client: &'a Client, terms: Value, parts: &[Batch]) -> Load<'a
 }
 
 /// A load that lacks only its commit, which is given too.
-async fn prepare(client: &Client, terms: Value) -> (Load<'_>, Operation) {
+pub(super) async fn prepare(client: &Client, terms: Value) -> (Load<'_>, Operation) {
     let parts = parts(client, 5);
     let load = stage(client, terms, &parts).await;
     load.finish(5).await.unwrap();
@@ -42,11 +42,11 @@ async fn prepare(client: &Client, terms: Value) -> (Load<'_>, Operation) {
     (load, commit)
 }
 
-fn refused<T>(refusal: LoadRefusal) -> Result<T, Refusal> {
+pub(super) fn refused<T>(refusal: LoadRefusal) -> Result<T, Refusal> {
     Err((409, refusal.to_string()))
 }
 
-async fn write(client: &Client, body: Value) -> (u16, Value) {
+pub(super) async fn write(client: &Client, body: Value) -> (u16, Value) {
     client.try_to_manage("POST", format!("/v2/namespaces/{NAME}"), body).await
 }
 

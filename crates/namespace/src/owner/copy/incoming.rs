@@ -35,7 +35,7 @@ use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::index::{RunOn, run_job};
 use crate::owner::recovered_receipts::recover_receipts;
 use crate::owner::tenure::Tenure;
-use crate::owner::write::Replacement;
+use crate::owner::write::{Offer, Provenance, Replacement};
 use crate::state::{Documents, Live};
 
 /// Segments that the store copies at once, for one namespace. Most have fewer than this.
@@ -49,35 +49,37 @@ pub struct StagedCopy {
     /// That of those copies.
     encryption: Encryption,
     /// All that is needed besides them, once a whole snapshot is here.
-    rest: Option<Replacement>,
+    rest: Option<Offer>,
 }
 
 impl StagedCopy {
     /// Whether nothing would be lost by dropping it.
     pub fn is_empty(&self) -> bool {
-        self.segments.is_empty() && self.rest.is_none()
+        self.segments.is_empty() && !self.is_complete()
     }
 
     /// Whether it holds a whole snapshot.
     pub fn is_complete(&self) -> bool {
-        self.rest.is_some()
+        self.with_rest(|_| ()).is_some()
+    }
+
+    fn with_rest<T>(&self, work: impl FnOnce(&mut Replacement) -> T) -> Option<T> {
+        self.rest.as_ref()?.with(work)
     }
 
     /// That of its snapshot, once it is complete.
     pub fn schema(&self) -> Option<Arc<Schema>> {
-        Some(self.rest.as_ref()?.documents.snapshot()?.schema().clone())
+        self.with_rest(|rest| Some(rest.documents.snapshot()?.schema().clone()))?
     }
 
     /// The segments that its source must lend before it can be swapped in.
     pub fn to_borrow(&self) -> Vec<ObjectId> {
-        self.rest.iter().flat_map(Replacement::to_borrow).collect()
+        self.with_rest(|rest| rest.to_borrow()).unwrap_or_default()
     }
 
     /// Notes that the source has lent them on these terms.
     pub fn note_loan(&mut self, loan: Loan) {
-        if let Some(rest) = &mut self.rest {
-            rest.loan = Some(loan);
-        }
+        self.with_rest(|rest| rest.loan = Some(loan));
     }
 
     /// Completes it with the described snapshot, reusing the segments that an earlier one also had.
@@ -177,11 +179,9 @@ impl StagedCopy {
             (rename(segment), date_without_delay(due.saturating_sub(wait), longer_by).min(now))
         };
         let mut hidden_since = Vec::from_iter(purge_times.into_iter().map(date));
-        let dirty =
-            live.snapshot.segments().filter(|(it, hidden)| *hidden > 0 || it.info().tombstones > 0);
-        let dirty = Vec::from_iter(dirty.map(|(segment, _)| segment.info().object));
+        let dirty = with_deleted_rows(&live);
         hidden_since.retain(|(segment, _)| dirty.contains(segment));
-        self.rest = Some(Replacement {
+        let rest = Replacement {
             hidden_since,
             documents: Documents::Live(live),
             outputs,
@@ -191,7 +191,9 @@ impl StagedCopy {
             undoes,
             loan: None,
             is_polled: request.kind == CopyKind::Background,
-        });
+        };
+        let provenance = if source == name { Provenance::OwnPast } else { Provenance::Elsewhere };
+        self.rest = Some(Offer::new(rest, provenance));
         Ok(())
     }
 
@@ -213,17 +215,22 @@ impl StagedCopy {
         Ok(())
     }
 
-    /// Empties a complete copy. Its objects can so be offered to only one head.
-    pub(crate) fn take(&mut self) -> Replacement {
-        let Self { segments, rest, .. } = std::mem::take(self);
-        let mut replacement = rest.expect("only a complete copy is swapped in");
-        replacement.outputs.extend(segments.into_values());
-        replacement
+    /// Offers a complete copy to a head. It stays complete unless that head is sent.
+    pub(crate) fn offer(&mut self) -> Offer {
+        let segments = std::mem::take(&mut self.segments);
+        self.with_rest(|rest| rest.outputs.extend(segments.into_values()));
+        self.rest.clone().expect("only a complete copy is swapped in")
     }
 }
 
+/// The segments that have hidden rows or tombstones.
+fn with_deleted_rows(live: &Live) -> Vec<ObjectId> {
+    let segments = live.snapshot.segments().map(|(segment, hidden)| (segment.info(), hidden));
+    segments.filter(|(it, hidden)| *hidden > 0 || it.tombstones > 0).map(|it| it.0.object).collect()
+}
+
 /// Lets whoever erases a prefix find the name, in case the copy is abandoned.
-pub(crate) async fn note_staging(tenure: &Tenure, collector: &Collector) -> Result<(), Error> {
+async fn note_staging(tenure: &Tenure, collector: &Collector) -> Result<(), Error> {
     let mut saved = tenure.head.lock().await;
     // Once the tenure has ended, the head may be a successor's.
     tenure.replica.read(|_| ())?;

@@ -212,6 +212,7 @@ mod tests {
             pinned_replicas: 0,
             has_remains: true,
             was_deleted: true,
+            erasures: 0,
             end: head.position,
             generation: head.generation,
             revision: head.revision,

@@ -4,11 +4,11 @@
 //! apart. The [`draft`] puts them in order and cuts them into runs, of which indexers [`build`] segments. A commit
 //! swaps all those in as a copy is, so until then no query, follower or backup sees any of it.
 //!
-//! One rule orders a load among writes: **it commits only if the namespace's last change is still the one that it began
-//! after**. That is tested while writes are paused, so no write is ever lost to a load, and none waits for one.
+//! One rule orders a load among other changes: **it commits only if the name has not been written, deleted or purged
+//! since it began**. That is tested while writes are paused, so no write is ever lost to a load, and none waits for one.
 //!
 //! A load lives in its owner's memory, and its objects are that owner's open outputs. So whatever ends it leaves only
-//! ordinary garbage, and a successor knows nothing of it.
+//! ordinary garbage. A successor knows only [what it began after](freshet_storage::head::loads).
 
 mod build;
 mod draft;
@@ -23,6 +23,8 @@ use freshet_host::{Instant, Lane, Share};
 use freshet_model::request::{LoadId, LoadPart, LoadRefusal, LoadStatus, LoadTerms};
 use freshet_model::{Affected, Changes, Error, ScalarType, Schema, WriteOutcome};
 use freshet_storage::errors::{unavailable, unreachable};
+use freshet_storage::head::Head;
+use freshet_storage::head::loads::{Basis, Beginning};
 use freshet_storage::indexer::{Indexer, write_limit_bytes};
 use freshet_storage::paths::Part;
 use freshet_storage::staged::encode_staged;
@@ -34,11 +36,9 @@ use self::table::{Load, Table};
 use crate::call::Call;
 use crate::failure::Failure;
 use crate::owner::collect::{Collector, Output};
-use crate::owner::copy::incoming::note_staging;
-use crate::owner::retention::check_room;
 use crate::owner::tenure::Tenure;
 use crate::owner::write::{Writer, bind};
-use crate::owner::{deletion, overdue};
+use crate::owner::{deletion, load_notes};
 use crate::receipts::identity::Identity;
 use crate::replica::Freshness;
 use crate::state::{Documents, State};
@@ -58,9 +58,14 @@ pub struct Loads {
     table: Mutex<Table>,
 }
 
-/// The commit stamp of the last change, or 0 if there is no namespace. Stamps never repeat.
-fn last_change(documents: &Documents) -> Result<i64, Error> {
-    Ok(documents.existing()?.map_or(0, |live| live.updated_at))
+/// What a load that began now would begin after.
+fn basis(state: &State) -> Result<Basis, Error> {
+    let since = state.documents.existing()?.map_or(0, |live| live.updated_at);
+    Ok(Basis { since, erasures: state.erasures })
+}
+
+fn writable_basis(state: &State) -> Result<Basis, Error> {
+    state.properties.check_writable().and(basis(state))
 }
 
 /// The schema that a load's first part finds. A replacement keeps only the customer's key.
@@ -83,30 +88,52 @@ impl Loads {
     }
 
     /// Begins a load, or takes up one that was left. With no indexer in the cluster, `fallback` builds its segments.
+    /// Every attempt with one idempotency `key` gives the same load.
     pub async fn begin(
-        &self,
+        self: &Arc<Self>,
         call: &Call,
-        terms: LoadTerms,
+        (terms, key): (LoadTerms, Option<u128>),
         fallback: &Indexer,
     ) -> Result<LoadStatus, Failure> {
-        let (tenure, host) = (&self.tenure, &self.tenure.context.host);
+        let tenure = &self.tenure;
         if !tenure.context.cluster.view().roster.is_on(FORMAT_8) {
             return Err(Error::from(LoadRefusal::FeatureOff).into());
         }
-        let look = |state: &State| (state.documents.clone(), state.properties.check_writable());
-        let (documents, writable) = tenure.read(&tenure.replica, call.deadline, look).await?;
-        let since = writable.and(last_change(&documents))?;
-        if terms.since.is_some_and(|earlier| earlier != since) {
-            return Err(Error::from(LoadRefusal::Overtaken).into());
-        }
-        let schema = first_schema(&documents, terms.replaces)?;
+        tenure.read(&tenure.replica, call.deadline, writable_basis).await??;
         // Its jobs take their turns at the indexers as this key's.
         tenure.backlog.lock().set_tenant(Share::current().tenant);
         let builder = Builder::new(tenure.clone(), self.collector.clone(), fallback.clone());
+        let begun = Box::pin(self.clone().note_and_keep(terms, key, builder));
+        Ok(load_notes::detached(tenure, call.deadline, begun).await?)
+    }
+
+    /// The head's lock orders a beginning among its duplicates, and among deletions and purges.
+    async fn note_and_keep(
+        self: Arc<Self>,
+        terms: LoadTerms,
+        key: Option<u128>,
+        builder: Builder,
+    ) -> Result<LoadStatus, Error> {
+        let (tenure, context) = (&self.tenure, &self.tenure.context);
+        let mut saved = tenure.head.lock().await;
+        if let Some(id) = key.and_then(|key| self.table.lock().begun_under(key)) {
+            return self.with(id, |load| Ok(load.status(id)));
+        }
+        let look = |it: &State| (writable_basis(it), first_schema(&it.documents, terms.replaces));
+        let (present, schema) = tenure.replica.read(look)?;
+        let (id, since) = (LoadId(context.host.random()), present?.since);
+        let beginning = Beginning { id, terms: &terms, key, now: context.bucket.time_of_day() };
+        let note = |head: &mut Head| {
+            let basis = head.loads.begin(beginning, since)?;
+            let schema = schema.inspect_err(|_| head.loads.end(id))?;
+            head.note_staging();
+            Ok::<_, Error>((basis, Draft::new(schema)))
+        };
+        let (basis, draft) =
+            load_notes::edit_head(tenure, &self.collector, &mut saved, note).await??;
         let terms = LoadTerms { since: Some(since), ..terms };
-        let (id, fresh) =
-            (LoadId(host.random()), Load { terms, draft: Draft::new(schema), builder });
-        Ok(self.table.lock().begin(id, fresh, host.now()).status(id))
+        let fresh = Load { terms, basis, draft, builder, offer: None };
+        Ok(self.table.lock().begin((id, key), fresh, context.host.now()).status(id))
     }
 
     /// Stores a part, unless that has been done. `admit` may refuse it, given the logical size of the load so far.
@@ -152,9 +179,6 @@ impl Loads {
         memory.grow(part.rows.logical_bytes())?;
         let (schema, changes, measure) = self.bind(call, id, part).await?;
         tenure.check_may_encrypt(&schema.encryption).await?;
-        if tenure.replica.documents()?.snapshot().is_none() {
-            self.note_staging().await?;
-        }
         let output = collector.new_output(Part::Staged);
         let (object, key) = (output.id(), Part::Staged(output.id()).key(&tenure.name));
         let body = context.host.compute(Lane::Write, move || encode_staged(object, changes)).await;
@@ -164,16 +188,6 @@ impl Loads {
         };
         collector.put_watched(&schema.encryption, put).await?;
         Ok(Staged { object: output, measure })
-    }
-
-    /// In its own task, so that a client hanging up cannot leave the head's swap in doubt.
-    async fn note_staging(&self) -> Result<(), Error> {
-        let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
-        let (done, finished) = tokio::sync::oneshot::channel();
-        self.tenure.context.host.detach(async move {
-            let _ = done.send(note_staging(&tenure, &collector).await);
-        });
-        finished.await.map_err(|_| crate::failure::no_longer_owner())?
     }
 
     /// Binds a part to the load's schema, and makes the result the load's schema.
@@ -239,26 +253,21 @@ impl Loads {
         }
         let (now, approved) = (self.tenure.context.host.now(), Mutex::new(None));
         let allowed = |state: &State| {
-            state.properties.check_writable()?;
             let mut table = self.table.lock();
-            let load = table.get(id, last_change(&state.documents)?, now)?;
-            if !load.status(id).is_ready {
+            let load = table.get(id, writable_basis(state)?, now)?;
+            let Some(offer) = load.offer(id) else {
                 return Err(Error::Invalid("the load is not ready: `finish` it first".into()));
-            }
+            };
             room.clone()?;
             let rows = state.documents.snapshot().map_or(0, |it| it.size().rows);
             let deleted = load.terms.replaces.then(|| Affected { rows, ids: Vec::new() });
-            *approved.lock() = Some((load.builder.results(), deleted));
+            offer.with(|replacement| replacement.outcome.deleted = deleted);
+            *approved.lock() = Some(offer);
             Ok(())
         };
-        let replacement = || {
-            let (results, deleted) = approved.lock().take().expect("it has been allowed");
-            self.table.lock().remove(id);
-            let mut replacement = results.take().expect("commits take turns, under the pause");
-            replacement.outcome.deleted = deleted;
-            replacement
-        };
-        let outcome = writer.replace(call, identity, allowed, replacement).await?;
+        let offer = || approved.lock().take().expect("it has been allowed");
+        let outcome = writer.replace(call, identity, allowed, offer).await?;
+        self.table.lock().end(id);
         if outcome.deleted.is_some() {
             // What it has replaced had readers.
             self.tenure.replica.start_warming();
@@ -273,27 +282,18 @@ impl Loads {
         may_replace: Result<(), Error>,
         deadline: Instant,
     ) -> Result<(), Error> {
-        let tenure = &self.tenure;
-        let replaces = self.with(id, |load| Ok(load.terms.replaces))?;
-        if replaces {
+        if self.with(id, |load| Ok(load.terms.replaces))? {
             may_replace?;
-            Box::pin(deletion::prepare(tenure, deadline)).await?;
+            Box::pin(deletion::prepare(&self.tenure, deadline)).await?;
         }
-        let saved = tenure.context.host.until(deadline, tenure.head.lock()).await;
-        let head = &saved.map_err(|_| unavailable("the namespace's head is being changed"))?.head;
-        // The swap checks this too, but a refusal there would cost the load.
-        check_room(tenure, head)?;
-        if replaces { overdue::check_deletion(tenure, head) } else { Ok(()) }
+        Ok(())
     }
 
-    /// Gives a load up, if it is there.
-    pub fn abort(&self, id: LoadId) {
-        self.table.lock().remove(id);
-    }
-
-    /// Ends every load, since somebody wants the namespace's rows gone.
-    pub(crate) fn cancel(&self) {
-        self.table.lock().cancel();
+    /// Gives a load up, if it is there. The next with its label is then a new one.
+    pub async fn abort(&self, call: &Call, id: LoadId) -> Result<(), Error> {
+        self.table.lock().end(id);
+        let owner = (&self.tenure, &self.collector);
+        load_notes::edit(owner, call.deadline, move |notes| notes.end(id)).await
     }
 
     /// Abandons the loads that cannot commit or that nobody has come back for, and says whether any is under way.
@@ -301,9 +301,8 @@ impl Loads {
         if self.table.lock().is_empty() {
             return false;
         }
-        let since =
-            self.tenure.replica.read(|it| last_change(&it.documents)).ok().and_then(Result::ok);
-        self.table.lock().expire(since, now, self.tenure.context.settings.collect_within())
+        let present = self.tenure.replica.read(basis).ok().and_then(Result::ok);
+        self.table.lock().expire(present, now, self.tenure.context.settings.collect_within())
     }
 
     /// Runs `work` on a load that can still commit.
@@ -312,9 +311,7 @@ impl Loads {
         id: LoadId,
         work: impl FnOnce(&mut Load) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let look =
-            |state: &State| state.properties.check_writable().and(last_change(&state.documents));
-        let (since, now) = (self.tenure.replica.read(look)??, self.tenure.context.host.now());
-        work(self.table.lock().get(id, since, now)?)
+        let present = self.tenure.replica.read(writable_basis)??;
+        work(self.table.lock().get(id, present, self.tenure.context.host.now())?)
     }
 }

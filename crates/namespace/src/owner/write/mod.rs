@@ -22,11 +22,12 @@ mod sequenced;
 mod sequencer;
 mod store;
 mod subqueries;
+mod swap;
 mod unlogged;
 mod writer;
 
 pub use bind::FirstBinding;
 pub(crate) use bind::bind;
 pub(crate) use group_commit::PausedWrites;
-pub(crate) use replacement::Replacement;
+pub(crate) use replacement::{Offer, Provenance, Replacement};
 pub(crate) use writer::Writer;

@@ -1,8 +1,10 @@
 //! What a deletion, a copy or the undoing of a deletion makes of the head.
 
 use std::future::ready;
+use std::sync::Arc;
 
 use freshet_format::ObjectId;
+use freshet_model::request::LoadId;
 use freshet_model::{Error, Properties, WriteOutcome};
 use freshet_search::Purpose;
 use freshet_storage::errors::unavailable;
@@ -11,6 +13,7 @@ use freshet_storage::head::life::Filling;
 use freshet_storage::receipts::Receipt;
 use freshet_storage::retention::copies::FinishedCopy;
 use freshet_storage::retention::loan::Loan;
+use parking_lot::Mutex;
 
 use crate::owner::collect::Output;
 use crate::owner::tenure::Tenure;
@@ -38,6 +41,60 @@ pub(crate) struct Replacement {
     pub is_polled: bool,
 }
 
+/// Where the rows of a replacement come from.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Provenance {
+    /// This bulk load.
+    Load(LoadId),
+    /// An earlier state of the same name.
+    OwnPast,
+    /// Another name, or nowhere.
+    Elsewhere,
+}
+
+/// A replacement that stays with whoever made it until a head that names it is sent. So a swap that is refused, or
+/// that fails before then, costs a copy or a load nothing. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Offer {
+    replacement: Arc<Mutex<Option<Replacement>>>,
+    pub provenance: Provenance,
+}
+
+impl Offer {
+    pub fn new(replacement: Replacement, provenance: Provenance) -> Self {
+        Self { replacement: Arc::new(Mutex::new(Some(replacement))), provenance }
+    }
+
+    /// Looks at it or changes it, unless it has been taken.
+    pub fn with<T>(&self, work: impl FnOnce(&mut Replacement) -> T) -> Option<T> {
+        self.replacement.lock().as_mut().map(work)
+    }
+
+    /// All of it but its outputs, from which to make a head.
+    pub(super) fn draft(&self) -> Result<Replacement, Error> {
+        let draft = |it: &mut Replacement| Replacement {
+            documents: it.documents.clone(),
+            properties: it.properties.clone(),
+            hidden_since: it.hidden_since.clone(),
+            outputs: Vec::new(),
+            unloaded_receipts: it.unloaded_receipts.clone(),
+            outcome: it.outcome.clone(),
+            loan: it.loan.clone(),
+            ..*it
+        };
+        self.with(draft).ok_or_else(taken)
+    }
+
+    /// Empties it. Its objects can so be named by only one head.
+    pub(super) fn take(&self) -> Result<Vec<Output>, Error> {
+        Ok(self.replacement.lock().take().ok_or_else(taken)?.outputs)
+    }
+}
+
+fn taken() -> Error {
+    unavailable("another attempt has swapped these rows in")
+}
+
 impl Replacement {
     /// The segments that need a new loan. Those that a deleted namespace had borrowed are still lent to it.
     pub fn to_borrow(&self) -> Vec<ObjectId> {
@@ -59,7 +116,12 @@ impl Replacement {
     }
 
     /// Puts it in the place of all that `head` holds, as the change with this commit `stamp`.
-    pub(super) fn install(&mut self, head: &mut Head, stamp: i64, now: i64) -> Result<(), Error> {
+    pub(super) fn install(
+        &mut self,
+        head: &mut Head,
+        provenance: Provenance,
+        (stamp, now): (i64, i64),
+    ) -> Result<(), Error> {
         let is_lent = self.loan.as_ref().is_some_and(|loan| head.may_take_up(loan));
         if !is_lent && !self.to_borrow().is_empty() {
             return Err(unavailable("the source's segments were not borrowed in time"));
@@ -78,10 +140,13 @@ impl Replacement {
         // A copy only fills a namespace, so what was chosen for that stays.
         let (pinned_replicas, mut within) = (head.pinned_replicas, head.purging.within);
         let retention = self.properties.retention.or(head.properties.retention);
+        let mut may_have_purged_rows = provenance == Provenance::OwnPast;
         if let Some(deletion) = self.undoes {
             // Only the restore point has kept its segments from being collected.
             let point = head.undeletable(now).filter(|_| head.deleted_at == Some(deletion));
-            let past = &point.ok_or_else(|| unavailable("the deletion has been overtaken"))?.past;
+            let point = point.ok_or_else(|| unavailable("the deletion has been overtaken"))?;
+            let past = &point.past;
+            may_have_purged_rows = point.delays_purge();
             live.created_at =
                 if past.is_undated() { first_entry } else { past.contents.created_at };
             live.given_life = past.contents.given_life;
@@ -97,6 +162,12 @@ impl Replacement {
             size: Some(live.snapshot.size()),
             restored_from: None,
         });
+        if may_have_purged_rows {
+            head.restart_purge();
+        }
+        if let Provenance::Load(id) = provenance {
+            head.loads.end(id);
+        }
         Ok(())
     }
 

@@ -10,49 +10,50 @@
 //! A deletion or a copy moves the head's position past the log that it replaces, like a publish, so
 //! seals and collection need no special case.
 
-use std::future::ready;
+use std::future::{Ready, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_format::ObjectId;
 use freshet_model::{Error, Metadata, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::{not_found, unavailable};
-use freshet_storage::features::FORMAT_8;
-use freshet_storage::head::Head;
-use freshet_storage::head::{Deletion, ReceiptsInfo};
+use freshet_storage::head::ReceiptsInfo;
 use freshet_storage::receipts::Receipt;
-use freshet_storage::retention::purging::PurgeRequest;
 use tokio::sync::oneshot;
 
-use super::group_commit::{GroupCommit, PausedWrites};
+use super::group_commit::PausedWrites;
 use super::queue::Target;
-use super::replacement::Replacement;
+use super::replacement::{Offer, Provenance, Replacement};
+use super::swap::{Change, swap};
 use super::writer::Writer;
 use crate::call::Call;
-use crate::context::Context;
-use crate::context::SETTLE_LIMIT;
 use crate::failure::{Failure, no_longer_owner, unsettled};
-use crate::owner::deletion::{self, is_log_foreign};
 use crate::owner::digests::find_earlier;
 use crate::owner::fence::Saved;
-use crate::owner::head_change::{HeadChange, change_head};
-use crate::owner::retention::{check_room, chosen_period};
-use crate::owner::saved_receipts::{
-    Salvage, find_lost_receipts, find_unloaded_receipts, gaps_for, store_receipts_of_swap,
-};
+use crate::owner::saved_receipts::{Salvage, find_lost_receipts, find_unloaded_receipts, gaps_for};
 use crate::owner::tenure::Tenure;
-use crate::owner::{overdue, purge};
+use crate::owner::{deletion, load_notes, purge};
 use crate::receipts::descriptions;
 use crate::receipts::duplicates::Verdict;
 use crate::receipts::identity::Identity;
 use crate::receipts::ledger::Issued;
-use crate::replica::{Freshness, Update};
+use crate::replica::Freshness;
 use crate::state::{Documents, State};
 
-enum Change {
-    Replace(Box<Replacement>),
-    Metadata(MetadataUpdate),
-    Purging(PurgeChange),
+/// How a change is judged, once writes are paused.
+struct Tests<A, H> {
+    /// Refuses it, or says whether it would change anything.
+    allowed: A,
+    /// Says that no client could tell if it were made twice.
+    is_harmless: H,
+    /// Whether it ends the name's bulk loads even if it finds no namespace.
+    ends_loads: bool,
+}
+
+impl<A> Tests<A, Ready<bool>> {
+    fn new(allowed: A) -> Self {
+        Self { allowed, is_harmless: ready(false), ends_loads: false }
+    }
 }
 
 impl Writer {
@@ -82,9 +83,9 @@ impl Writer {
         let mut is_repeat = true;
         let change = || {
             is_repeat = false;
-            Change::Replace(Box::new(nothing))
+            Change::Replace(Offer::new(nothing, Provenance::Elsewhere))
         };
-        let tests = (allowed, ready(false));
+        let tests = Tests { ends_loads: true, ..Tests::new(allowed) };
         self.change(call, identity, &salvage, tests, ready(Ok(None)), change).await?;
         // The swap has seen to its own delay, but not to that of its confirmation. And the answer to a resend
         // may be the first that the client gets, whichever owner made the deletion.
@@ -102,7 +103,11 @@ impl Writer {
         let (done, finished) = oneshot::channel();
         host.detach(async move {
             let mut saved = tenure.head.lock().await;
-            let _ = done.send(deletion::renew_point(&tenure, &collector, &mut saved, taken).await);
+            let renewed = match saved.head.contents {
+                None => deletion::renew_point(&tenure, &collector, &mut saved, taken).await,
+                Some(_) => Ok(()),
+            };
+            let _ = done.send(renewed);
         });
         match host.until(call.deadline, finished).await {
             Ok(Ok(Ok(()))) => Ok(()),
@@ -131,14 +136,13 @@ impl Writer {
         }
     }
 
-    /// Replaces everything, if `allowed` accepts what is there. `replacement` is called only once
-    /// nothing can refuse the change, so that a refusal does not cost a copy its segments.
+    /// Replaces everything, if `allowed` accepts what is there. Only then is `offer` called.
     pub async fn replace(
         &self,
         call: &Call,
         identity: Identity,
         allowed: impl Fn(&State) -> Result<(), Error>,
-        replacement: impl FnOnce() -> Replacement,
+        offer: impl FnOnce() -> Offer,
     ) -> Result<WriteOutcome, Failure> {
         let allowed = |state: &State| allowed(state).map(|()| true);
         let Tenure { context, live_keys, .. } = &*self.tenure;
@@ -150,8 +154,7 @@ impl Writer {
         };
         let (raised, stored) = futures::join!(raised, stored);
         raised.and(stored)?;
-        let change = || Change::Replace(Box::new(replacement()));
-        let tests = (allowed, ready(false));
+        let (change, tests) = (|| Change::Replace(offer()), Tests::new(allowed));
         self.change(call, identity, &Salvage::default(), tests, ready(Ok(None)), change).await
     }
 
@@ -180,7 +183,7 @@ impl Writer {
             let (lost, unloaded) = self.survey_receipts(call, !identity.may_be_old()).await?;
             salvage = Salvage::new(&lost, &unloaded);
         }
-        let tests = (allowed, ready(false));
+        let tests = Tests::new(allowed);
         self.change(call, identity, &salvage, tests, describe, || Change::Metadata(update)).await
     }
 
@@ -205,27 +208,23 @@ impl Writer {
             matches!((change, identity), (PurgeChange::Now, Identity::Numbered { .. }))
                 && purge::has_history(&self.tenure, call.deadline).await == Ok(false)
         };
-        self.change(call, identity, &Salvage::default(), (allowed, is_harmless), describe, || {
-            Change::Purging(change)
-        })
-        .await
+        let tests = Tests { allowed, is_harmless, ends_loads: false };
+        let change = || Change::Purging(change);
+        self.change(call, identity, &Salvage::default(), tests, describe, change).await
     }
 
-    /// `allowed` refuses the change, or says whether it would change anything. A deletion drops the objects
-    /// of receipts that its `salvage` lacks. `describe` is run while writes are paused, and so is
-    /// `is_harmless`, which says that no client could tell if the change were made twice.
+    /// Nothing takes effect before the receipts' verdict. A deletion drops the objects of receipts that its
+    /// `salvage` lacks. `describe` is run while writes are paused.
     async fn change(
         &self,
         call: &Call,
         identity: Identity,
         salvage: &Salvage,
-        (allowed, is_harmless): (
-            impl Fn(&State) -> Result<bool, Error>,
-            impl Future<Output = bool>,
-        ),
+        tests: Tests<impl Fn(&State) -> Result<bool, Error>, impl Future<Output = bool>>,
         describe: impl Future<Output = Result<Option<Bytes>, Error>>,
         change: impl FnOnce() -> Change,
     ) -> Result<WriteOutcome, Failure> {
+        let Tests { allowed, is_harmless, ends_loads } = tests;
         let earlier = find_earlier(&self.tenure, identity, call.deadline).await;
         let mut paused = self.pause(call.deadline).await?;
         let mut verdict = paused.group_commit.judge_with(salvage, identity, &earlier).await;
@@ -239,6 +238,12 @@ impl Writer {
                 return self
                     .apply(call, identity, salvage.lost.clone(), paused, description, change)
                     .await;
+            }
+            (Ok(Verdict::Apply), Err(absent @ Error::NotFound(_))) if ends_loads => {
+                let is_awaited = || paused.group_commit.check_presence(call.presence, identity);
+                let owner = (&self.tenure, &self.collector);
+                Box::pin(load_notes::cancel(owner, call.deadline, is_awaited)).await?;
+                Err(absent)
             }
             (Ok(Verdict::Repeat(answer)), _) => answer,
             (Ok(verdict), Ok(true)) => verdict.check_applies().map(|()| WriteOutcome::default()),
@@ -266,7 +271,7 @@ impl Writer {
         context.cluster.last_pause().check_change_held_since(call.arrived)?;
         let change = change();
         let outcome = match &change {
-            Change::Replace(replacement) => replacement.outcome.clone(),
+            Change::Replace(offer) => offer.draft()?.outcome,
             Change::Metadata(_) | Change::Purging(_) => {
                 WriteOutcome { description, ..WriteOutcome::default() }
             }
@@ -293,126 +298,4 @@ impl Writer {
             _ => Err(unsettled().into()),
         }
     }
-}
-
-fn update_metadata(context: &Context, head: &mut Head, update: MetadataUpdate) {
-    head.update_metadata(update);
-    if let (Some(_), Some(contents)) = (update.retention, &head.contents) {
-        let period = chosen_period(context, &head.properties).unwrap_or_default();
-        head.restore_points.set_period(contents, period);
-    }
-}
-
-async fn swap(
-    mut paused: PausedWrites,
-    (change, identity): (Change, Identity),
-    mut issued: Vec<Receipt>,
-    lost: &[ObjectId],
-) -> Result<(), Error> {
-    let GroupCommit { tenure, collector, sequencer, .. } = &mut *paused.group_commit;
-    let is_deletion =
-        matches!(&change, Change::Replace(it) if matches!(it.documents, Documents::Absent));
-    let mut saved = tenure.head.lock().await;
-    // Deleting what is absent only drops lost receipts. The deletion that can be undone stays the latest.
-    let is_repeat = is_deletion && matches!(tenure.replica.documents()?, Documents::Absent);
-    let mut head = tenure.revise(&saved);
-    if is_deletion {
-        overdue::check_deletion(tenure, &head)?;
-        let cluster = tenure.context.cluster.view().roster.cluster_id();
-        let pulse = Some(tenure.context.cluster.pulse_mark());
-        let is_on = tenure.context.cluster.view().roster.is_on(FORMAT_8);
-        let dated = is_on.then(|| (tenure.age(), tenure.context.bucket.time_of_day()));
-        head.deletion = Some(Deletion { cluster, pulse, end: paused.end, dated });
-        head.receipts.retain(|info| !lost.contains(&info.object));
-    }
-    let mut receipts = Vec::new();
-    let (update, mut outputs) = match change {
-        Change::Replace(mut replacement) => {
-            check_room(tenure, &head)?;
-            issued.append(&mut replacement.unloaded_receipts);
-            // Receipts outlive the documents, or a late duplicate would create the namespace again.
-            receipts = tenure.replica.read(|state| state.tail_receipts().cloned().collect())?;
-            if is_deletion && tenure.replica.documents()?.existing().is_err() {
-                // This is the repair, so whatever does not fit the earlier claims may go too.
-                head.claims.forget_earlier();
-            }
-            head.position = paused.end;
-            let now = tenure.context.host.wall_time();
-            let stamp =
-                head.deleted_at.filter(|_| is_repeat).unwrap_or_else(|| sequencer.stamp(now));
-            if tenure.context.tracks_changes() {
-                Box::pin(replacement.stamp_rows(tenure, stamp)).await?;
-            }
-            replacement.install(&mut head, stamp, tenure.context.bucket.time_of_day())?;
-            // A purge that is running now covers these rows too, and so must wait for their late PUTs.
-            if is_deletion && !is_repeat && head.purging.request.is_some() {
-                head.purging.asked_at = Some(tenure.context.bucket.time_of_day());
-            }
-            if !is_deletion && replacement.undoes.is_none() {
-                head.last_copy = Some(head.generation);
-            }
-            head.filled_by = replacement.record(identity, stamp).or(head.filled_by);
-            (Update::Replace(replacement.documents), replacement.outputs)
-        }
-        Change::Metadata(update) => {
-            update_metadata(&tenure.context, &mut head, update);
-            (Update::Publish(Vec::new()), Vec::new())
-        }
-        Change::Purging(change) => {
-            match change {
-                PurgeChange::Within(time) => head.purging.within = time,
-                PurgeChange::Now => {
-                    head.purging.asked_at = Some(tenure.context.bucket.time_of_day());
-                    head.purging.request = Some(PurgeRequest::Index(paused.end));
-                    head = head.without_history();
-                }
-            }
-            (Update::Publish(Vec::new()), Vec::new())
-        }
-    };
-    let replacement = match &update {
-        Update::Replace(documents) => Some(documents.clone()),
-        _ => None,
-    };
-    // Those of settings hold nothing of any row.
-    let encryption = if replacement.is_some() { tenure.encryption()? } else { None };
-    receipts.extend(issued.clone());
-    // If we die with only the receipts stored, the census finds them.
-    let stored = store_receipts_of_swap(collector, &encryption, receipts, is_deletion);
-    let tail = |state: &State| Vec::from_iter(state.tail.iter().map(|entry| entry.position));
-    let tail = tenure.replica.read(tail).unwrap_or_default();
-    let is_foreign = async { is_deletion && Box::pin(is_log_foreign(tenure, &tail)).await };
-    let (marked, stored, is_foreign) =
-        futures::join!(collector.ensure_marker(), stored, is_foreign);
-    marked?;
-    if is_foreign {
-        head.foreign_log_before = Some(paused.end);
-    }
-    for (info, output) in stored? {
-        head.receipts.push(info);
-        outputs.push(output);
-    }
-    let revision = head.revision;
-    let change = HeadChange { head, outputs, update };
-    let changed = change_head(tenure, collector, &mut saved, change).await;
-    // Once the swap is saved the change stands, even if the tenure has ended meanwhile.
-    if saved.head.revision != revision {
-        return changed;
-    }
-    if let Some(documents) = &replacement {
-        sequencer.restart(documents);
-        overdue::note_filled(tenure, &saved.head);
-    }
-    for receipt in issued {
-        sequencer.ledger.table.remember(receipt);
-    }
-    if is_deletion && !is_repeat {
-        // Under the same lock, or the point could be expired first.
-        Box::pin(deletion::renew_point(tenure, collector, &mut saved, SETTLE_LIMIT))
-            .await
-            .map_err(|_| unsettled())?;
-    }
-    drop(saved);
-    paused.group_commit.charge_receipts();
-    Ok(())
 }

@@ -112,8 +112,8 @@ impl RestorePoints {
             }
             _ if is_crowded => {
                 let last_deletion = self.0.iter().rposition(|point| point.deleted.is_some());
-                let mut earlier = self.0[..last_deletion.unwrap_or(0)].iter_mut();
-                earlier.find_map(|point| point.retained.take_if(|it| it.is_by_default));
+                let earlier = self.0[..last_deletion.unwrap_or(0)].iter_mut();
+                earlier.filter(|it| it.promised().is_none()).find_map(|it| it.retained.take());
             }
             _ => {}
         }
@@ -122,7 +122,7 @@ impl RestorePoints {
 
     /// If there is no room for the points of a further deletion: when the first of the others ends, as a time of day.
     pub fn full_until(&self) -> Option<i64> {
-        let promised = self.0.iter().filter_map(|it| it.retained).filter(|it| !it.is_by_default);
+        let promised = self.0.iter().filter_map(RestorePoint::promised);
         let is_full = promised.clone().count() >= MAX_PROMISED;
         promised.map(Retained::expiry).min().filter(|_| is_full)
     }
@@ -190,14 +190,13 @@ impl RestorePoints {
     }
 
     /// The points of the namespace that has the `present` contents: those of its life, and of any life that
-    /// a copy has refilled without a deletion. They share its settings. Newest first.
+    /// a copy or a load has refilled in one step. They share its settings. Newest first.
     pub fn leading_to(&self, present: &Contents) -> Vec<&RestorePoint> {
         let (mut lives, mut began) = (vec![present.life()], present.created_at);
         let is_own = |point: &&RestorePoint| {
             let contents = &point.past.contents;
             // A restored life has the creation of another, and refills nothing.
-            let was_refilled = point.deleted.is_none()
-                && point.retained.is_some_and(|it| it.until_stamp == began)
+            let was_refilled = point.retained.is_some_and(|it| it.until_stamp == began)
                 && lives.contains(&LifeId::of(None, began));
             if was_refilled {
                 lives.push(contents.life());
@@ -208,12 +207,16 @@ impl RestorePoints {
         self.0.iter().rev().filter(is_own).collect()
     }
 
-    /// Gives a new `period` to the points that [lead to](Self::leading_to) the `present` contents.
-    pub fn set_period(&mut self, present: &Contents, period: Duration) {
+    /// Gives the `chosen` period to the points that [lead to](Self::leading_to) the `present` contents. With none, what
+    /// was replaced is kept for the time `to_undo` that, and the rest not at all.
+    pub fn set_period(&mut self, present: &Contents, chosen: Option<Duration>, to_undo: Duration) {
         let ids = BTreeSet::from_iter(self.leading_to(present).iter().map(|point| point.id));
-        let own = self.0.iter_mut().filter(|point| ids.contains(&point.id));
-        for retained in own.filter_map(|point| point.retained.as_mut()) {
-            (retained.period, retained.is_by_default) = (period, false);
+        for point in self.0.iter_mut().filter(|point| ids.contains(&point.id)) {
+            let by_default = (chosen.is_none() && point.was_replaced()).then_some(to_undo);
+            if let Some(retained) = &mut point.retained {
+                retained.period = chosen.or(by_default).unwrap_or_default();
+                retained.is_by_default = by_default.is_some();
+            }
         }
     }
 }

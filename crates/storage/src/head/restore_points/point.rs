@@ -62,7 +62,7 @@ pub struct Retained {
     pub period: Duration,
     /// About how much log must be indexed again to reach its last state.
     pub log_bytes: u64,
-    /// No retention was set, so it is promised only to `undelete`, and only until the next deletion.
+    /// No retention was set. A deletion's point is then promised only to `undelete`, and only until the next deletion.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_by_default: bool,
 }
@@ -115,6 +115,16 @@ impl<C> RestorePoint<C> {
             loan,
             reserves,
         }
+    }
+
+    /// Whether it ends with a load that took the place of its rows.
+    pub fn was_replaced(&self) -> bool {
+        self.deleted.is_some() && self.absent_until == self.retained.map(|it| it.until_stamp)
+    }
+
+    /// How it is retained, if that is promised however often the name is deleted or replaced afterwards.
+    pub(super) fn promised(&self) -> Option<Retained> {
+        self.retained.filter(|it| !it.is_by_default || self.was_replaced())
     }
 
     pub(super) fn serves_copies(&self) -> bool {

@@ -1,0 +1,98 @@
+//! What becomes of the rows that a bulk load has replaced, and of a purge that it meets.
+
+use freshet_simulation::purge_deadline;
+use serde_json::json;
+
+use super::erasure::purge_status;
+use super::loads::{parts, stage};
+use super::undo::{HOUR, MINUTE, holding_row_7, path, retain, rewind};
+use super::*;
+
+/// Gives the load's `since`.
+async fn replace(client: &Client) -> i64 {
+    let parts = parts(client, 1);
+    let load = stage(client, json!({"replace": true}), &parts).await;
+    load.finish(1).await.unwrap();
+    let commit = load.commit(&client.perform(NAME, READ).await, &parts);
+    assert_eq!(client.perform(NAME, commit).await, Answer::Yes);
+    load.since
+}
+
+#[test]
+fn a_longer_retention_keeps_the_rows_that_were_replaced() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            retain(client, MINUTE).await;
+            let (rows, since) = (client.perform(NAME, READ).await, replace(client).await);
+            replace(client).await;
+            retain(client, HOUR).await;
+            sleep(10 * MINUTE).await;
+            assert_eq!(rewind(client, since).await, rows);
+        },
+    );
+}
+
+#[test]
+fn a_retention_of_zero_removes_the_rows_that_were_replaced() {
+    tell(
+        |plan| plan.settings.purge_within = ms(8_000),
+        async |client| {
+            create(client).await;
+            retain(client, HOUR).await;
+            replace(client).await;
+            retain(client, Duration::ZERO).await;
+            sleep(purge_deadline(&client.fleet.plan.settings)).await;
+            assert_eq!(holding_row_7(client), [""; 0]);
+        },
+    );
+}
+
+#[test]
+fn with_no_retention_a_replacement_can_be_undone_by_its_since_however_many_follow() {
+    let told = world::run(0, async |world| {
+        let client = &Client::new(Fleet::launch(&world, Plan::default()));
+        client.fleet.settle().await;
+        create(client).await;
+        retain(client, HOUR).await;
+        let (rows, since) = (client.perform(NAME, READ).await, replace(client).await);
+        client.manage("PATCH", path(NAME, "metadata"), json!({"retention_seconds": null})).await;
+        for _ in 0..70 {
+            replace(client).await;
+        }
+        let copy = json!({"copy_from_namespace": {"source_namespace": NAME, "as_of": since}});
+        client.manage("POST", "/v2/namespaces/before".into(), copy).await;
+        assert_eq!(client.insist(0, "before", &READ).await.0, rows);
+    });
+    told.unwrap();
+}
+
+#[test]
+fn a_purge_ends_though_its_name_keeps_being_replaced_or_deleted() {
+    for (adjust, deletes) in
+        WITHOUT_AND_WITH_UNDO.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let adjust = |plan: &mut Plan| {
+            adjust(plan);
+            plan.settings.grace = ms(30_000);
+        };
+        tell(adjust, async |client| {
+            create(client).await;
+            client.perform(NAME, remove(7)).await;
+            // A purge would wait for the writes' receipts.
+            sleep(10 * MINUTE).await;
+            client.perform(NAME, Operation::Purge).await;
+            let asked = client.fleet.world.now();
+            while purge_status(client, NAME).await["is_purging"] == true {
+                assert!(client.fleet.world.now() < asked + 4 * MINUTE, "the purge does not end");
+                if deletes {
+                    client.perform(NAME, Operation::Delete).await;
+                }
+                replace(client).await;
+                sleep(ms(10_000)).await;
+            }
+            assert_eq!(holding_row_7(client), [""; 0]);
+        });
+    }
+}
