@@ -10,7 +10,7 @@ use freshet_search::SegmentInfo;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::position::{Epoch, Position, Slot};
+use crate::position::{Arrival, Epoch, Position, Slot};
 
 /// Holds every head.
 pub const HEADS: &str = freshet_cluster::HEADS_PREFIX;
@@ -213,6 +213,8 @@ pub enum Part {
     Staged(ObjectId),
     /// The [receipts](crate::log::put_outline) of an unindexed entry that is under a customer's key.
     Outline(Position),
+    /// The [note](crate::lineage::arrival) that contents have arrived without the log.
+    Arrival(Arrival),
 }
 
 impl Part {
@@ -220,6 +222,7 @@ impl Part {
     pub fn epoch(self) -> Epoch {
         match self {
             Self::Log(position) | Self::Outline(position) => position.epoch,
+            Self::Arrival(arrival) => arrival.epoch,
             Self::Segment(id) | Self::Receipts(id) | Self::Checkpoint(id) | Self::Staged(id) => {
                 Epoch::of(id)
             }
@@ -236,6 +239,7 @@ impl Part {
             Self::Checkpoint(id) => format!("{prefix}checkpoints/{}", file_name(id)),
             Self::Staged(id) => format!("{prefix}staged/{}", file_name(id)),
             Self::Outline(at) => format!("{prefix}outlines/{:010}/{:012}", at.epoch.0, at.slot.0),
+            Self::Arrival(it) => format!("{prefix}arrivals/{}-{}", it.epoch.0, it.revision),
         }
     }
 
@@ -256,6 +260,7 @@ impl Part {
             ("checkpoints", file) => parse_file_name(file).map(Self::Checkpoint),
             ("staged", file) => parse_file_name(file).map(Self::Staged),
             ("outlines", place) => parse_place(place).map(Self::Outline),
+            ("arrivals", file) => parse_arrival(file).map(Self::Arrival),
             _ => None,
         };
         part.filter(|part| part.key(name) == key)
@@ -270,6 +275,11 @@ impl Part {
 fn parse_place(place: &str) -> Option<Position> {
     let (epoch, slot) = place.split_once('/')?;
     Some(Position { epoch: Epoch(epoch.parse().ok()?), slot: Slot(slot.parse().ok()?) })
+}
+
+fn parse_arrival(file: &str) -> Option<Arrival> {
+    let (epoch, revision) = file.split_once('-')?;
+    Some(Arrival { epoch: Epoch(epoch.parse().ok()?), revision: revision.parse().ok()? })
 }
 
 fn file_name(id: ObjectId) -> String {
@@ -294,6 +304,7 @@ mod tests {
             Part::Segment(id),
             Part::Receipts(id),
             Part::Checkpoint(id),
+            Part::Arrival(Arrival { epoch: Epoch(7), revision: 12 }),
         ] {
             assert_eq!(Part::parse(&name, &part.key(&name)), Some(part));
             assert_eq!(Part::parse(&name, &part.key(&longer)), None);

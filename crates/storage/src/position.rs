@@ -58,3 +58,12 @@ impl Position {
         Self { slot: Slot(self.slot.0.saturating_add(slots)), ..self }
     }
 }
+
+/// The swap of a head by which a copy, a load or an undeletion gave a name its contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Arrival {
+    /// That of its owner.
+    pub epoch: Epoch,
+    /// That of the head which it saved.
+    pub revision: u64,
+}

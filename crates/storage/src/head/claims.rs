@@ -131,6 +131,11 @@ impl Claims {
         self.0.iter().rfind(|claim| claim.revision <= revision).map(|claim| claim.stamp)
     }
 
+    /// Whether `revision` is known to have been saved in another epoch than this one.
+    pub(crate) fn rule_out_revision(&self, epoch: Epoch, revision: u64) -> bool {
+        self.0.iter().rfind(|claim| claim.revision <= revision).is_some_and(|it| it.epoch != epoch)
+    }
+
     /// Where each claim found the log to end.
     pub(crate) fn inherited_ends(&self) -> impl Iterator<Item = Position> {
         self.0.iter().filter_map(|claim| claim.inherited_end)

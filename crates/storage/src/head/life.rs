@@ -149,7 +149,7 @@ impl Head {
         self.properties = Properties::default();
         self.failed_opens = FailedOpens::default();
         self.unloaded = None;
-        self.restored_from = None;
+        (self.restored_from, self.arrival) = (None, None);
         self.raise_generation();
     }
 }

@@ -46,7 +46,7 @@ use crate::head::restore_points::{RestorePoint, RestorePoints};
 use crate::head::restores::Restores;
 use crate::paths::{self};
 pub use crate::position::Generation;
-use crate::position::{Epoch, Position};
+use crate::position::{Arrival, Epoch, Position};
 use crate::retention::copies::{Copies, FinishedCopy};
 use crate::retention::loan::Loan;
 use crate::retention::purging::Purging;
@@ -178,6 +178,9 @@ pub struct Head {
     /// The latest restores that filled the name.
     #[serde(default, skip_serializing_if = "Restores::is_empty")]
     pub restores: Restores,
+    /// The swap that brought its contents, if that has left a [note](crate::lineage::arrival). It needs `format-9`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub arrival: Option<Arrival>,
     /// The bulk loads that have begun and not ended.
     #[serde(default, skip_serializing_if = "UnfinishedLoads::is_empty")]
     pub loads: UnfinishedLoads,
@@ -345,6 +348,7 @@ impl Head {
             was_staged: false,
             restored_from: None,
             restores: Restores::default(),
+            arrival: None,
             loads: UnfinishedLoads::default(),
             outdated_purge: None,
             unknown: Unknown::NONE,

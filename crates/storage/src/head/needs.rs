@@ -29,6 +29,7 @@ impl Head {
             Part::Segment(id) => self.segments().iter().any(|segment| segment.object == id),
             Part::Receipts(id) => self.names_receipts(id),
             Part::Checkpoint(id) => self.checkpoint.as_ref().is_some_and(|it| it.object == id),
+            Part::Arrival(arrival) => self.arrival == Some(arrival),
             Part::Staged(_) => false,
         }
     }
@@ -38,6 +39,7 @@ impl Head {
         match part {
             _ if self.needs(part) => false,
             Part::Log(_) | Part::Outline(_) => true,
+            Part::Arrival(arrival) => arrival.revision <= self.revision,
             // An owner publishes only what was made for its own epoch.
             _ if part.epoch() == self.epoch => self.owner.is_none(),
             _ => part.epoch() < self.epoch,
@@ -56,6 +58,7 @@ impl Head {
             Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) | Part::Staged(id) => {
                 Epoch::of(id) == work.epoch && !(work.may_publish)(id) && !self.needs(part)
             }
+            Part::Arrival(_) => false,
         }
     }
 }

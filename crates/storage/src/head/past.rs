@@ -65,7 +65,11 @@ impl Past {
         match part {
             Part::Log(position) => self.log.contains(position),
             Part::Segment(id) => self.contents.segments.iter().any(|info| info.object == id),
-            Part::Receipts(_) | Part::Checkpoint(_) | Part::Staged(_) | Part::Outline(_) => false,
+            Part::Receipts(_)
+            | Part::Checkpoint(_)
+            | Part::Staged(_)
+            | Part::Outline(_)
+            | Part::Arrival(_) => false,
         }
     }
 }

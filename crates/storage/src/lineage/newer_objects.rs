@@ -5,7 +5,7 @@
 //! orphan's entries are still in the log, or the head has passed them. If neither is so, the head is not
 //! the latest, and the object may be all that is left of acknowledged writes. The same goes for the log
 //! of an epoch that the head has not reached, or that another claim began, and for an entry in a slot that
-//! one of the head's claims sealed.
+//! one of the head's claims sealed. Contents that came without the log are shown by their [note](super::arrival).
 //!
 //! A slot that the head's own history has filled is different. No forgotten owner's entry can have been
 //! there, so another claim's has taken the place of garbage, unless the head and its floor are both
@@ -31,7 +31,7 @@ use crate::log::{
     Entry, Record, Room, SEAL_BYTES, Slots, may_be_of_other_claim, read_record, read_record_within,
 };
 use crate::paths::{self, Part};
-use crate::position::{Epoch, Position, Slot};
+use crate::position::{Arrival, Epoch, Position, Slot};
 
 /// An entry up to this size fits any node, however well it is compressed. Of a larger one the end is read first.
 const SMALL_ENTRY_BYTES: u64 = 64 << 10;
@@ -130,6 +130,10 @@ pub(crate) async fn find_newer(
         let made_after = match part {
             // Its entry says all that it could.
             Part::Outline(_) => continue,
+            Part::Arrival(arrival) if lacks_arrival(bucket, name, head, arrival).await? => {
+                return Ok(Some(part));
+            }
+            Part::Arrival(_) => continue,
             Part::Log(position) if position.epoch > head.epoch => position.epoch.start(),
             Part::Log(position) => {
                 let is_judged = head.claims.stamp_of(position.epoch).is_some()
@@ -172,6 +176,18 @@ pub(crate) async fn find_newer(
         }
     }
     judge_entries(host, bucket, name, head, &entries, room).await
+}
+
+/// Whether neither `head` nor one that has been saved since descends from the swap of that `arrival`.
+async fn lacks_arrival(
+    bucket: &Bucket,
+    name: &Name,
+    head: &Head,
+    Arrival { epoch, revision }: Arrival,
+) -> Result<bool, Error> {
+    let lacks =
+        |head: &Head| head.revision < revision || head.claims.rule_out_revision(epoch, revision);
+    Ok(lacks(head) && SavedHead::read(bucket, name).await?.is_none_or(|latest| lacks(&latest.head)))
 }
 
 /// Holds some of the `entries`, which are in order and have their sizes, against the claims of `head`: each

@@ -307,6 +307,9 @@ impl Round<'_> {
                 // Seals stay for ever.
                 Some(Part::Log(_)) if object.bytes == SEAL_BYTES => {}
                 Some(part) if self.sound.contains(&part) => found.bytes += object.bytes,
+                Some(part @ Part::Arrival(_)) if self.head.needs(part) => {
+                    found.bytes += object.bytes
+                }
                 Some(part) if self.head.is_done_with(part) => found.orphans.push(object),
                 Some(Part::Outline(at)) if self.sound.contains(&Part::Log(at)) => {
                     found.bytes += object.bytes;

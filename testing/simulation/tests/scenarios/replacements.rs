@@ -3,6 +3,7 @@
 use freshet_simulation::purge_deadline;
 use serde_json::json;
 
+use super::copies::with_mark;
 use super::erasure::purge_status;
 use super::loads::{parts, stage};
 use super::undo::{HOUR, MINUTE, holding_row_7, path, retain, rewind};
@@ -95,4 +96,36 @@ fn a_purge_ends_though_its_name_keeps_being_replaced_or_deleted() {
             assert_eq!(holding_row_7(client), [""; 0]);
         });
     }
+}
+
+#[test]
+fn a_head_and_floor_from_before_a_load_are_ruled_out_and_get_none_of_it_collected() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.settings.grace, plan.settings.purge_within) = (ms(200), ms(8_000));
+        let client = &Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        create(client).await;
+        client.await_index(NAME).await;
+        sleep(10 * MINUTE).await;
+        let keys = [format!("heads/{NAME}"), format!("floors/{NAME}")];
+        let older = keys.map(|key| (world.storage.read(&key).unwrap(), key));
+        replace(client).await;
+        client.fleet.addresses().for_each(|address| client.fleet.kill(address));
+        sleep(ms(10_000)).await;
+        let loaded = with_mark(client, "namespaces/tenant/segments/", b"");
+        for (body, key) in older {
+            world.storage.overwrite_one(&key, Some(body));
+        }
+        client.fleet.addresses().for_each(|address| client.fleet.start(address));
+        client.fleet.settle().await;
+        let query = || {
+            client.status_of(0, "POST", format!("/v2/namespaces/{NAME}/query"), json!({"top_k": 1}))
+        };
+        query().await;
+        sleep(10 * MINUTE).await;
+        assert_eq!(query().await, 500);
+        assert_eq!(with_mark(client, "namespaces/tenant/segments/", b""), loaded);
+    });
+    told.unwrap();
 }

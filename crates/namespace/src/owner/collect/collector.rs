@@ -378,6 +378,7 @@ impl Collector {
         parts.extend(old.segments().iter().map(|info| Part::Segment(info.object)));
         parts.extend(old.receipts.iter().map(|info| Part::Receipts(info.object)));
         parts.extend(old.checkpoint.as_ref().map(|info| Part::Checkpoint(info.object)));
+        parts.extend(old.arrival.map(Part::Arrival));
         let released = BTreeSet::from_iter(old.restore_points.parts_of_ended(&new.restore_points));
         parts.extend(released);
         parts.retain(|part| !new.needs(*part));

@@ -5,9 +5,10 @@
 
 use freshet_format::ObjectId;
 use freshet_model::{Error, MetadataUpdate, PurgeChange};
-use freshet_storage::features::FORMAT_8;
+use freshet_storage::features::{FORMAT_8, FORMAT_9};
 use freshet_storage::head::{Deletion, Head};
-use freshet_storage::position::Position;
+use freshet_storage::lineage::arrival::put_arrival;
+use freshet_storage::position::{Arrival, Position};
 use freshet_storage::receipts::Receipt;
 
 use super::group_commit::{GroupCommit, PausedWrites};
@@ -15,6 +16,7 @@ use super::replacement::{Offer, Replacement};
 use super::sequencer::Sequencer;
 use crate::context::{Context, SETTLE_LIMIT};
 use crate::failure::unsettled;
+use crate::owner::collect::Collector;
 use crate::owner::deletion::{self, is_log_foreign};
 use crate::owner::head_change::{HeadChange, change_head};
 use crate::owner::overdue;
@@ -39,6 +41,7 @@ pub(super) async fn swap(
     lost: &[ObjectId],
 ) -> Result<(), Error> {
     let GroupCommit { tenure, collector, sequencer, .. } = &mut *paused.group_commit;
+    let (tenure, collector) = (&tenure.clone(), &collector.clone());
     let mut saved = tenure.head.lock().await;
     let mut draft = Draft { head: tenure.revise(&saved), tenure, end: paused.end };
     let before = tenure.replica.documents()?;
@@ -85,9 +88,24 @@ pub(super) async fn swap(
         let renewed = deletion::renew_point(tenure, collector, &mut saved, SETTLE_LIMIT);
         Box::pin(renewed).await.map_err(|_| unsettled())?;
     }
-    drop(saved);
     paused.group_commit.charge_receipts();
-    Ok(())
+    drop(paused);
+    Box::pin(note_arrival(tenure, collector, &saved.head, revision)).await
+}
+
+/// Stores the note of contents that have arrived with this `revision`, if any have. The caller holds the head's lock,
+/// so no later swap can discard the note before it is there.
+async fn note_arrival(
+    tenure: &Tenure,
+    collector: &Collector,
+    head: &Head,
+    revision: u64,
+) -> Result<(), Error> {
+    let Some(arrival) = head.arrival.filter(|it| it.revision == revision) else { return Ok(()) };
+    let put = |bucket| async move { put_arrival(&bucket, &tenure.name, arrival).await };
+    let encryption = head.encryption();
+    let stored = tenure.context.persist(|| collector.put_watched(&encryption, put));
+    stored.await.map_err(|_| unsettled())
 }
 
 /// The next head.
@@ -125,6 +143,9 @@ impl Draft<'_> {
         replacement.install(head, offer.provenance, (stamp, now))?;
         if !is_deletion && replacement.undoes.is_none() {
             head.last_copy = Some(head.generation);
+        }
+        if !is_deletion && tenure.context.cluster.view().roster.is_on(FORMAT_9) {
+            head.arrival = Some(Arrival { epoch: head.epoch, revision: head.revision });
         }
         head.filled_by = replacement.record(identity, stamp).or(head.filled_by);
         Ok(replacement)
