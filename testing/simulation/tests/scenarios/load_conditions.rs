@@ -35,7 +35,7 @@ fn a_successor_refuses_a_load_whose_name_it_has_deleted_or_purged() {
             }
             let first = stage(client, json!({"replace": true}), &parts(client, 2)).await;
             client.fleet.replace_all().await;
-            client.insist(client.unique(), NAME, erasure).await;
+            client.perform(NAME, erasure.clone()).await;
             let again = json!({"replace": true, "since": first.since});
             let (status, reply) = begin_under(client, client.unique(), again).await;
             assert_eq!(

@@ -52,7 +52,7 @@ pub(crate) enum Provenance {
     Elsewhere,
 }
 
-/// A replacement that stays with whoever made it until a head that names it is sent. So a swap that is refused, or
+/// A replacement that stays with whoever made it until a head that names it is sent. So a swap that is held back, or
 /// that fails before then, costs a copy or a load nothing. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Offer {

@@ -140,7 +140,10 @@ impl Draft<'_> {
             replacement.stamp_rows(tenure, stamp).await?;
         }
         let now = tenure.context.bucket.time_of_day();
-        replacement.install(head, offer.provenance, (stamp, now))?;
+        // One that no longer fits the head must be made anew.
+        replacement
+            .install(head, offer.provenance, (stamp, now))
+            .inspect_err(|_| drop(offer.take()))?;
         if !is_deletion && replacement.undoes.is_none() {
             head.last_copy = Some(head.generation);
         }
