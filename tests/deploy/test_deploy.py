@@ -4,10 +4,12 @@ Needs helm, promtool, hadolint, kubernetes-validate, openssl and freshet on the 
 """
 
 import contextlib
+import http.server
 import json
 import os
 import ssl
 import subprocess
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -67,6 +69,40 @@ def test_an_autoscaler_takes_over_the_number_of_nodes(tmp_path: Path) -> None:
     assert scaler["scaleTargetRef"]["name"] == nodes["metadata"]["name"]
     exported = (ROOT / "crates/freshet/src/serve/metrics.txt").read_text().split()
     assert [each["pods"]["metric"]["name"] in exported for each in scaler["metrics"]] == [True, True]
+
+
+def test_turning_the_autoscaler_on_keeps_the_nodes_that_are_running(tmp_path: Path) -> None:
+    values = LEAST | {"node": {"autoscaling": {"enabled": True}}}
+    replies: dict[str, Any] = {"/version": {"major": "1", "minor": "34", "gitVersion": "v1.34.0"}, "/api": {"versions": ["v1"]}}
+    replies["/apis"] = {"groups": []}
+    for each in render(values):
+        version, kind = each["apiVersion"], each["kind"]
+        group, _, short = version.rpartition("/")
+        path = f"/apis/{version}" if group else "/api/v1"
+        if group and path not in replies:
+            replies["/apis"]["groups"].append({"name": group, "versions": [{"groupVersion": version, "version": short}]})
+        resource = {"name": kind.lower() + "s", "kind": kind, "namespaced": True, "verbs": ["get"]}
+        replies.setdefault(path, {"groupVersion": version, "resources": []})["resources"].append(resource)
+        if kind == "StatefulSet":
+            replies[f"{path}/namespaces/default/statefulsets/{each['metadata']['name']}"] = each | {"spec": {"replicas": 6}}
+
+    class Kubernetes(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            reply = replies.get(self.path.split("?")[0])
+            self.send_response(200 if reply else 404)
+            self.send_header("Content-Type", "application/json")
+            self.end_headers()
+            self.wfile.write(json.dumps(reply or {}).encode())
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Kubernetes) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        place = {"server": f"http://127.0.0.1:{server.server_port}"}
+        config = {"clusters": [{"name": "it", "cluster": place}], "current-context": "it"}
+        (tmp_path / "config").write_text(json.dumps(config | {"contexts": [{"name": "it", "context": {"cluster": "it"}}]}))
+        flags = "--dry-run=server", "--disable-openapi-validation", "--take-ownership", "--kubeconfig", tmp_path / "config"
+        objects = yaml.safe_load_all(run("helm", "template", "test", CHART, *flags, "--values", "-", text=json.dumps(values)))
+        server.shutdown()
+    assert [each["spec"].get("replicas") for each in objects if each and each["kind"] == "StatefulSet"] == [6]
 
 
 def test_a_backup_follows_only_if_it_has_a_destination(tmp_path: Path) -> None:

@@ -5,9 +5,13 @@ metadata:
   name: {{ include "freshet.name" . }}-node
   labels: {{- include "freshet.selector" (list . "node") | nindent 4 }}
 spec:
-  {{- /* An upgrade would otherwise undo what the autoscaler has done. */}}
   {{- if not .Values.node.autoscaling.enabled }}
   replicas: {{ .Values.node.replicas }}
+  {{- else }}
+  {{- /* An upgrade keeps the number that is running. Without the field, Kubernetes would go back to one. */}}
+  {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-node" (include "freshet.name" .)) }}
+  replicas: {{ if .spec.replicas }}{{ .spec.replicas }}{{ else }}{{ $.Values.node.replicas }}{{ end }}
+  {{- end }}
   {{- end }}
   serviceName: {{ include "freshet.name" . }}-members
   podManagementPolicy: Parallel
