@@ -244,8 +244,17 @@ fn no_retries() -> RetryConfig {
     RetryConfig { max_retries: 0, ..RetryConfig::default() }
 }
 
+/// Load balancers and rented machines have names in Amazon's domain too, and any store may be behind one. The names of
+/// S3's own endpoints end in its label and at most a variant and a region, as `s3.dualstack.us-east-1` does.
 fn is_amazons(endpoint: &str) -> bool {
-    endpoint.trim_end_matches('/').ends_with(".amazonaws.com")
+    let uri = endpoint.parse::<http::Uri>().unwrap_or_default();
+    let Some(labels) = uri.host().and_then(|host| host.strip_suffix(".amazonaws.com")) else {
+        return false;
+    };
+    let labels = labels.rsplit('.').filter(|label| !matches!(*label, "dualstack" | "vpce"));
+    let is_s3 =
+        |label: &str| label == "s3" || label.starts_with("s3-") || label.starts_with("s3express-");
+    labels.take(2).any(is_s3)
 }
 
 fn is_loopback(host_and_port: &str) -> bool {
@@ -254,7 +263,27 @@ fn is_loopback(host_and_port: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::{Provider, parse_url};
+    use super::{Provider, is_amazons, parse_url};
+
+    #[test]
+    fn only_the_hosts_of_s3_itself_are_taken_for_it() {
+        let is_s3 = |host| is_amazons(&format!("https://{host}.amazonaws.com/"));
+        let own = [
+            "s3",
+            "b.s3.eu-west-1",
+            "s3-fips.dualstack.us-east-1",
+            "bucket.vpce-1a.s3.us-east-1.vpce",
+        ];
+        assert_eq!(own.map(is_s3), [true; 4]);
+        let others = [
+            "s3-store-0.us-east-1.elb",
+            "s3-store-0.elb.us-east-1",
+            "ec2-1-2-3-4.compute-1",
+            "a.execute-api.us-east-1",
+        ];
+        assert_eq!(others.map(is_s3), [false; 4]);
+        assert!(!is_amazons("https://s3.example.com"));
+    }
 
     #[test]
     fn a_url_names_a_provider_a_bucket_and_perhaps_a_prefix() {
