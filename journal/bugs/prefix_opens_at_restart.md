@@ -23,3 +23,10 @@ tenants have all left is also closed to a newcomer with the same or a longer one
 
 A node with a key file lists that folder at its start, and does not start if it cannot. Renaming a tenant takes
 `inherits`. Entries that were deleted before the upgrade, or before any node could reach the bucket, are not known.
+
+## It came back
+
+An independent tester of rights and keys ran the same case on `dae61b6f`, and it showed. When tenants got ids, nodes had stopped making notes, on the view that no new entry would be in the shared space. But entries are written by hand too.
+
+Nodes note each exclusive prefix again, present customers first, and after they have read the others' notes. A new note joins its prefix's last holders, so the count of handovers and its inference stay deleted.
+`a_deleted_entrys_prefix_stays_closed_after_every_node_has_restarted` tests it. The cost is that of old: an entry that is renamed by hand needs `inherits`.

@@ -56,7 +56,7 @@ pub use arriving::limit_arriving_messages;
 pub use indexer::IndexerNode;
 pub use keys::{
     Access, Directory, EarlierPrefixes, Grant, KeyError, KeySummary, Keys, Owner, Quotas, Scope,
-    list_keys, may_begin_a_name, revoke_key,
+    list_keys, may_begin_a_name, noted_tenants, revoke_key,
 };
 pub use limits::Limits;
 pub use models::{ModelAddress, ModelEndpoint, Models, ModelsError, NoReply};

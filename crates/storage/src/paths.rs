@@ -32,8 +32,10 @@ pub const AUDIT: &str = "audit/";
 pub const USAGE: &str = "usage/";
 /// Holds a tiny object under each customer's key.
 pub const KEY_TRIALS: &str = freshet_bucket::KEY_TRIALS;
-/// Holds an empty object for each prefix that a customer had before tenants had ids. Nodes only read it.
+/// Holds an empty object for each prefix that a customer has had to itself in the shared space.
 pub const PREFIXES: &str = "prefixes/";
+/// Holds an empty object for each name that a tenant's keys have had.
+pub const TENANTS: &str = "tenants/";
 /// Holds a note of each place that the cluster has been backed up to.
 pub const BACKUP_NOTES: &str = "backed-up-to/";
 /// The [note](crate::retention::kept_versions) that the bucket has kept old versions.

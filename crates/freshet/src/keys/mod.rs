@@ -7,10 +7,12 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use freshet_server::{list_keys, revoke_key};
+use freshet_bucket::Bucket;
+use freshet_host::Host;
+use freshet_server::{list_keys, noted_tenants, revoke_key};
 use freshet_tools::status::{Column, table};
 use jiff::Timestamp;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use self::locked_file::LockedFile;
 
@@ -43,16 +45,36 @@ enum Action {
         /// As `freshet keys list` shows it.
         id: String,
     },
+    /// Show the tenants that a cluster's bucket or its backups know of, to replace a lost key file.
+    Tenants {
+        /// The cluster's bucket or folder, or that of its backups.
+        #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
+        bucket: String,
+    },
 }
 
-/// Lists the file's keys, or revokes one.
+/// Lists the file's keys or the bucket's tenants, or revokes a key.
 pub fn run(Arguments { action, keys_file }: Arguments) -> Result<()> {
-    let path = keys_file.context("name the key file with --keys-file")?;
-    let done = match action {
-        Action::List => list(&path),
-        Action::Revoke { id } => revoke(&path, &id),
+    let in_file = |work: &dyn Fn(&Path) -> Result<()>| {
+        let path = keys_file.context("name the key file with --keys-file")?;
+        work(&path).with_context(|| format!("in the key file {}", path.display()))
     };
-    done.with_context(|| format!("in the key file {}", path.display()))
+    match action {
+        Action::List => in_file(&list),
+        Action::Revoke { id } => in_file(&|path| revoke(path, &id)),
+        Action::Tenants { bucket } => tenants(&bucket).with_context(|| format!("reading {bucket}")),
+    }
+}
+
+fn tenants(url: &str) -> Result<()> {
+    let read = async {
+        let bucket = Bucket::new(Host::system(1), crate::store::open(url)?);
+        anyhow::Ok(noted_tenants(&bucket).await?)
+    };
+    let noted = tokio::runtime::Runtime::new()?.block_on(read)?;
+    ensure!(!noted.is_empty(), "it has no note of any tenant");
+    let rows = Vec::from_iter(noted.iter().map(|(id, name)| json!({"tenant": id, "name": name})));
+    Ok(write!(std::io::stdout(), "{}", table(&COLUMNS[1..3], &Vec::from_iter(&rows)))?)
 }
 
 fn list(path: &Path) -> Result<()> {

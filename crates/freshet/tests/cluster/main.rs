@@ -37,6 +37,7 @@ mod import_refusals;
 mod import_whole;
 mod key_lifecycle;
 mod key_limits;
+mod key_records;
 mod large_rows;
 mod location;
 mod monitoring;

@@ -128,12 +128,11 @@ type ParsedEntry = Result<(KeyDigest, Grant), KeyError>;
 
 /// Each entry of a file, or what is wrong with it.
 pub(super) fn parse(text: &str) -> Vec<ParsedEntry> {
-    let mut parsed = Vec::new();
+    let (mut parsed, mut lines_before) = (Vec::new(), 0);
     if parse_into(text, &mut parsed).is_ok() {
         return parsed;
     }
-    let mut lines_before = 0;
-    for piece in pieces(text) {
+    for piece in cut(text) {
         // Someone may have pasted a real key into the file, and the parser's messages quote it.
         if let Err(offset) = parse_into(piece, &mut parsed) {
             let line = lines_before + piece.get(..offset).unwrap_or("").matches('\n').count() + 1;
@@ -144,9 +143,14 @@ pub(super) fn parse(text: &str) -> Vec<ParsedEntry> {
     parsed
 }
 
+/// The parts of a file that are [parsed](parse) apart. That is all of it, if it is TOML.
+pub(super) fn pieces(text: &str) -> Vec<&str> {
+    if parse_into(text, &mut Vec::new()).is_ok() { vec![text] } else { cut(text) }
+}
+
 /// Cuts an unsound file before each line that is, or was meant to be, `[[key]]`. Any other stray line
 /// stays in its entry and spoils it. No cut takes an entry's limits off, or frees one from a comment.
-pub(super) fn pieces(text: &str) -> Vec<&str> {
+fn cut(text: &str) -> Vec<&str> {
     let (mut cuts, mut start, mut comment_end) = (Vec::new(), 0, 0);
     for line in text.split_inclusive('\n') {
         if start >= comment_end && line.trim_start().starts_with('[') && line.contains("key") {
@@ -165,6 +169,10 @@ pub(super) fn pieces(text: &str) -> Vec<&str> {
 /// How much of `rest` may be in a block comment that opens in its first `line`. Comments may be nested,
 /// so it lasts until the last closer. With none, the opener is a mistake like any other.
 fn block_comment_bytes(line: &str, rest: &str) -> usize {
+    // What stands within a value's quotes opens nothing.
+    if line.parse::<toml::Table>().is_ok() {
+        return 0;
+    }
     let code = line.split('#').next().unwrap_or(line);
     let length = |(opener, closer): (&str, &str)| {
         let inside = code.find(opener)? + opener.len();

@@ -3,7 +3,7 @@
 use freshet_model::TenantId;
 use jiff::Timestamp;
 use serde::Serialize;
-use toml_edit::{DocumentMut, Item};
+use toml_edit::{DocumentMut, Item, Table};
 
 use super::file;
 use super::grant::{Access, Grant, KeyDigest, KeyError, KeyId};
@@ -46,6 +46,10 @@ pub fn list_keys(key_file: &str, now: Timestamp) -> Vec<Result<KeySummary, KeyEr
     file::parse(key_file).into_iter().map(|entry| entry.map(summary)).collect()
 }
 
+fn alone(entry: &Table) -> String {
+    format!("[[key]]\n{entry}")
+}
+
 /// The same file, in which the key of this `id` has no access. Comments and unsound entries stay.
 pub fn revoke_key(key_file: &str, id: &str) -> Result<String, KeyError> {
     let keys_of_id = |text: &str| {
@@ -54,12 +58,13 @@ pub fn revoke_key(key_file: &str, id: &str) -> Result<String, KeyError> {
     let revoke_in = |piece: &str| {
         keys_of_id(piece).pop()?;
         let mut document = piece.parse::<DocumentMut>().ok()?;
-        let entry = document.get_mut("key").and_then(Item::as_array_of_tables_mut)?.get_mut(0)?;
-        entry["access"] = "none".into();
-        let checksum = file::checksum_for(&format!("[[key]]\n{entry}"))?;
-        entry["checksum"] = checksum.into();
-        // It must come first, even in an entry that had none, to outlast a gap after the key's hash.
-        entry.sort_values_by(|a, _, b, _| (a != "checksum").cmp(&(b != "checksum")));
+        let entries = document.get_mut("key").and_then(Item::as_array_of_tables_mut)?;
+        for entry in entries.iter_mut().filter(|it| !keys_of_id(&alone(it)).is_empty()) {
+            entry["access"] = "none".into();
+            entry["checksum"] = file::checksum_for(&alone(entry))?.into();
+            // It must come first, even in an entry that had none, to outlast a gap after the key's hash.
+            entry.sort_values_by(|a, _, b, _| (a != "checksum").cmp(&(b != "checksum")));
+        }
         Some(document.to_string())
     };
     let pieces = file::pieces(key_file).into_iter();

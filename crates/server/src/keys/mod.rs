@@ -8,39 +8,51 @@
 //! Only a key's SHA-256 is kept. Keys are long and random, so a slow hash would add nothing.
 
 mod claims;
-mod earlier_prefixes;
 mod file;
 mod grant;
 mod inventory;
 mod new_key;
+mod owner_notes;
 pub(crate) mod quotas;
 mod shared_space;
 #[cfg(test)]
 mod tests;
 mod web_page;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use foldhash::HashMap;
 use freshet_api::PrefixHolder;
 use freshet_cluster::Secret;
+use freshet_host::Host;
+use freshet_model::Error;
+use freshet_storage::errors::unavailable;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
+use tokio::sync::Notify;
 
 pub(crate) use self::claims::Claims;
-pub use self::earlier_prefixes::EarlierPrefixes;
 pub use self::grant::{Access, Grant, KeyError, Scope, may_begin_a_name};
 pub(crate) use self::grant::{BilledKey, KeyId};
 use self::grant::{KeyDigest, digest, first_word};
 pub use self::inventory::{KeySummary, list_keys, revoke_key};
 pub use self::new_key::{Directory, Owner};
+pub use self::owner_notes::{EarlierPrefixes, noted_tenants};
 pub use self::quotas::Quotas;
 use self::shared_space::Holders;
 use crate::reply::Reply;
 pub(crate) use freshet_governor::Tenant;
+
+/// A request waits this long for the key file to be read, or to be given up, and looks that often.
+const READ_WAIT: Duration = Duration::from_secs(12);
+const READ_POLL: Duration = Duration::from_millis(10);
+
+/// Says whether the key file was read too long ago to show that a key is not revoked.
+type Overdue = Box<dyn Fn() -> bool + Send + Sync>;
 
 /// By the digest's first word. The time a lookup takes can tell at most that word, which is no
 /// help in finding a key; the whole digest is compared in constant time.
@@ -55,6 +67,9 @@ pub struct Keys {
     fixed: Arc<Table>,
     table: Arc<ArcSwap<Table>>,
     holders: Arc<Mutex<Holders>>,
+    /// Told of each key file.
+    loaded: Arc<Notify>,
+    overdue: Arc<OnceLock<Overdue>>,
 }
 
 impl Keys {
@@ -87,6 +102,8 @@ impl Keys {
             table: Arc::new(ArcSwap::new(fixed.clone())),
             fixed,
             holders: Arc::default(),
+            loaded: Arc::default(),
+            overdue: Arc::default(),
         }
     }
 
@@ -111,7 +128,30 @@ impl Keys {
         table.retain(|word, _| !repeated.contains(word));
         table.extend(Table::clone(&self.fixed));
         self.put_in_force(table, &mut self.holders.lock(), problems.is_empty());
+        self.loaded.notify_one();
         problems
+    }
+
+    /// From now on, no request is judged by the key file while `is_overdue` says that it has not been read lately.
+    pub fn hold_requests_while(&self, is_overdue: impl Fn() -> bool + Send + Sync + 'static) {
+        let _ = self.overdue.set(Box::new(is_overdue));
+    }
+
+    /// Whether the request must [wait](Self::await_read), as after a pause of the process.
+    pub(crate) fn are_overdue_for(&self, headers: &HeaderMap) -> bool {
+        let is_fixed = |key| self.fixed.contains_key(&first_word(&digest(key)));
+        self.overdue.get().is_some_and(|is_overdue| is_overdue())
+            && bearer(headers).is_some_and(|key| !is_fixed(key))
+    }
+
+    /// Waits until the key file has been read lately enough for this request.
+    pub(crate) async fn await_read(&self, host: &Host, headers: &HeaderMap) -> Result<(), Error> {
+        let read = async {
+            while self.are_overdue_for(headers) {
+                host.sleep(READ_POLL).await;
+            }
+        };
+        host.timeout(READ_WAIT, read).await.map_err(|_| unavailable("the key file is being read"))
     }
 
     /// Holds the keys to the [`EarlierPrefixes`] that have these names.

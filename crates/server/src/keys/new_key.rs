@@ -23,14 +23,22 @@ pub enum Owner<'a> {
 /// The entries of a key file that reach namespaces, or did.
 pub struct Directory {
     grants: Vec<Grant>,
+    /// What is wrong with the first of the others, which could have any name.
+    unsound: Option<KeyError>,
     wall_time_ms: i64,
 }
 
 impl Directory {
     /// Reads the sound entries of `key_file`.
     pub fn new(key_file: &str, wall_time_ms: i64) -> Self {
-        let grants = file::parse(key_file).into_iter().flatten().map(|(_, grant)| grant);
-        Self { grants: grants.filter(|it| !it.prefixes.is_empty()).collect(), wall_time_ms }
+        let entries = file::parse(key_file);
+        let unsound = entries.iter().find_map(|entry| entry.as_ref().err().cloned());
+        let grants = entries.into_iter().flatten().map(|(_, grant)| grant);
+        Self {
+            grants: grants.filter(|it| !it.prefixes.is_empty()).collect(),
+            unsound,
+            wall_time_ms,
+        }
     }
 
     /// The grant for a key of `owner`, whose `scope` is in the owner's own names. A new tenant gets the id `fresh`.
@@ -41,6 +49,12 @@ impl Directory {
         fresh: TenantId,
     ) -> Result<Grant, KeyError> {
         let refuse = |reason: &str| Err(KeyError(format!("key `{name}`: {reason}")));
+        if name.contains(char::is_control) {
+            // Its further lines could pass for entries, once the file has a mistake.
+            return Err(KeyError(
+                "a key's name must be one line, with no control character".into(),
+            ));
+        }
         let in_force = self.in_force(name);
         if !matches!(access, Access::Read | Access::Write) || scope == Scope::AllNamespaces {
             let grant = Grant::new(name, access, scope)?;
@@ -64,6 +78,13 @@ impl Directory {
             }
             Owner::NewTenant if in_force.is_empty() => return of_tenant(fresh),
             Owner::NewTenant => return refuse("a key of that name is in force: choose another"),
+            Owner::Tenant(tenant) if let Ok(id) = tenant.parse() => return of_tenant(id),
+            _ if let Some(problem) = &self.unsound => {
+                return refuse(&format!(
+                    "the key file cannot say whose a name is while an entry is unsound ({problem}). \
+                     Mend that, or add --new-tenant, or --tenant with an id"
+                ));
+            }
             Owner::ByName if self.named(name).is_empty() => return of_tenant(fresh),
             Owner::ByName if in_force.is_empty() => {
                 return refuse(&format!(
@@ -72,7 +93,6 @@ impl Directory {
                 ));
             }
             Owner::ByName => in_force,
-            Owner::Tenant(tenant) if let Ok(id) = tenant.parse() => return of_tenant(id),
             Owner::Tenant(tenant) if self.in_force(tenant).is_empty() => self.named(tenant),
             Owner::Tenant(tenant) => self.in_force(tenant),
         };

@@ -2,7 +2,7 @@
 //!
 //! There, keys of one name are one customer's, and two rules make [exceptions](Grant::exceptions) to a key's
 //! prefixes unless its entry says `allow_overlap`. Another customer's longer prefix is closed to it. And so
-//! is a prefix that was [noted](super::earlier_prefixes) as that of a customer who has left.
+//! is a prefix that was [noted](super::owner_notes) as that of a customer who has left.
 //!
 //! A tenant with an id needs none of this, and neither does a key that `freshet key --shared` makes.
 
@@ -83,6 +83,23 @@ impl Holders {
             let holders = self.0.entry(prefix.clone()).or_default();
             holders.retain(|other, terms| *other != tenant || terms.handovers.is_some());
         }
+    }
+
+    /// The names of the notes that are yet to be made: those of present customers, and those of others. Each joins
+    /// its prefix's last holders. One that allows overlaps closes nothing, and needs none.
+    pub fn unnoted(&self) -> [Vec<String>; 2] {
+        let mut notes = [Vec::new(), Vec::new()];
+        for (prefix, holders) in &self.0 {
+            let most = holders.values().filter_map(|it| it.handovers).max().filter(|it| *it > 0);
+            let ending = most.map_or(String::new(), |handovers| format!(".{handovers}"));
+            for (Tenant(tenant), terms) in holders {
+                if terms.is_exclusive && terms.handovers.is_none() {
+                    notes[usize::from(!terms.is_present)]
+                        .push(format!("{prefix}-{tenant:016x}{ending}"));
+                }
+            }
+        }
+        notes
     }
 
     fn terms(&mut self, prefix: &str, tenant: Tenant) -> &mut Terms {

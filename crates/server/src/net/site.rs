@@ -225,6 +225,11 @@ impl Site {
             None => (apart(|| self.joined()).await.ok_or_else(not_ready)?, true),
         };
         let node = process.node.as_ref().ok_or_else(not_a_node)?;
+        let keys = &self.settings.keys;
+        let await_keys = || apart(|| keys.await_read(&self.host, &head.headers));
+        if keys.are_overdue_for(&head.headers) {
+            await_keys().await?;
+        }
         let (checked, mut authorized) = (self.host.now(), node.authorize(head)?);
         match http
             .unless_hung_up(pin!(self.admit(node, &authorized, head, connection, is_early)))
@@ -239,6 +244,7 @@ impl Site {
         let body = body::receive(http, &mut memory, elapsed).await?;
         // A body can take hours, in which its key may have been revoked or narrowed.
         if self.host.now() - checked > KEY_CHECK_LASTS {
+            await_keys().await?;
             authorized = node.check_key(head)?;
         }
         // A client that has hung up may have moved on, and its change must not follow its next.

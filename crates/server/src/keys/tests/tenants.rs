@@ -166,3 +166,39 @@ fn a_further_key_allows_overlaps_just_if_all_its_customers_keys_do() {
     file.add("mixed", prefixes(&["b-"]), Owner::SharedSpace).unwrap();
     assert!(!file.add("mixed", prefixes(&["b-"]), Owner::ByName).unwrap().allow_overlap);
 }
+
+#[test]
+fn no_name_is_resolved_while_an_entry_is_unsound() {
+    let mut file = File::default();
+    file.tenant("smith", Owner::ByName).unwrap();
+    file.revoke(1);
+    let second = file.tenant("smith", Owner::NewTenant).unwrap();
+    file.text += "max_namespaces = 5\n";
+    for (name, owner) in
+        [("smith", Owner::ByName), ("x", Owner::ByName), ("x", Owner::Tenant("smith"))]
+    {
+        let refusal = file.add(name, prefixes(&["a."]), owner).unwrap_err().to_string();
+        assert!(refusal.contains("does not match its checksum"), "{refusal}");
+    }
+    assert_eq!(file.tenant("smith", Owner::Tenant(&second.to_string())), Some(second));
+}
+
+#[test]
+fn no_name_keeps_another_key_from_being_revoked_even_beside_a_mistake() {
+    for name in [r#"O'Neil "Labs""#, "a /* b */", "<!-- c -->", r#"'''""#] {
+        for mistake in ["", "[[key]]\nname = \n"] {
+            let mut file = File::default();
+            for name in [name, "leaked", name] {
+                file.tenant(name, Owner::ByName).unwrap();
+            }
+            file.text += mistake;
+            file.revoke(2);
+            file.revoke(3);
+            let keys = Keys::new(None, None).unwrap();
+            keys.load(&file.text);
+            let works = |key| grant(&keys, &format!("Bearer {key}")).is_some();
+            assert_eq!([1, 2, 3].map(works), [true, false, false], "{}", file.text);
+        }
+    }
+    assert_eq!(File::default().tenant("two\nlines", Owner::ByName), None);
+}
