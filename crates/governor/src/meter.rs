@@ -94,6 +94,12 @@ impl Scratch {
         hold(more);
         self.bytes += more;
     }
+
+    /// Leaves it [held](hold), since it stays in memory after all.
+    #[inline]
+    pub fn keep(mut self) {
+        self.bytes = 0;
+    }
 }
 
 impl Drop for Scratch {

@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 
+use freshet_governor::{Scratch, hold};
 use serde::{Deserialize, Serialize};
 
 use super::json::values_at;
@@ -55,9 +56,14 @@ impl Schema {
 
     /// What a row may lack that was written while the schema had so many `known` attributes.
     pub fn derivations(&self, known: usize) -> Derivations<'_> {
-        let ids = (known..self.attributes.len()).map(|index| AttributeId(index as u16));
+        self.derivations_of((known..self.attributes.len()).map(|index| AttributeId(index as u16)))
+    }
+
+    /// Those of the attributes `ids` that are derived.
+    pub fn derivations_of(&self, ids: impl Iterator<Item = AttributeId>) -> Derivations<'_> {
         let mut all = Vec::from_iter(ids.filter_map(|id| Some((self.source_of(id)?, id))));
         all.sort_unstable();
+        all.dedup();
         Derivations { schema: self, all }
     }
 
@@ -116,27 +122,49 @@ impl Derivations<'_> {
     pub fn completed<'d>(&self, document: &'d Document) -> Cow<'d, Document> {
         let mut document = Cow::Borrowed(document);
         if self.concern(&document) {
+            hold(document.resident_bytes());
             self.complete(document.to_mut());
         }
         document
     }
 
-    /// Gives `document` the values that it lacks, and takes away those that they replace.
+    /// Gives `document` the values that it lacks, and takes away those that they replace. They are
+    /// [held](hold), since a path's array can take sixteen times its text.
     pub fn complete(&self, document: &mut Document) {
+        self.complete_briefly(document).keep();
+    }
+
+    /// The same for a row that is about to be dropped. Its new values are held only as long as the result.
+    pub fn complete_briefly(&self, document: &mut Document) -> Scratch {
         if !self.concern(document) {
-            return;
+            return Scratch::default();
         }
+        let derived = self.lacking_in(document);
+        let memory = Scratch::of(derived.iter().map(|(_, value)| resident_bytes(value)).sum());
+        document.attributes.retain(|(id, _)| !self.schema.is_dropped(*id));
+        document.attributes.extend(derived);
+        document.attributes.sort_unstable_by_key(|(id, _)| *id);
+        memory
+    }
+
+    /// The values that `document` lacks, in no order.
+    pub fn lacking_in(&self, document: &Document) -> Vec<(AttributeId, Value)> {
         let mut derived = Vec::new();
         for group in self.all.chunk_by(|left, right| left.0 == right.0) {
             let lacking = group.iter().map(|(_, id)| *id).filter(|id| document.get(*id).is_none());
             if let Some(value) = document.get(group[0].0) {
-                derived.extend(derive(self.schema, value, &Vec::from_iter(lacking)));
+                let values = derive(self.schema, value, &Vec::from_iter(lacking)).into_iter();
+                derived.extend(values.filter_map(|(id, it)| Some((id, it?))));
             }
         }
-        document.attributes.retain(|(id, _)| !self.schema.is_dropped(*id));
-        document.attributes.extend(derived.into_iter().filter_map(|(id, it)| Some((id, it?))));
-        document.attributes.sort_unstable_by_key(|(id, _)| *id);
+        derived
     }
+}
+
+/// Roughly the memory that a row takes for a derived `value`.
+pub(super) fn resident_bytes(value: &Value) -> u64 {
+    let each = |element: &Scalar| size_of::<Scalar>() as u64 + element.logical_bytes();
+    size_of::<(AttributeId, Value)>() as u64 + value.elements().iter().map(each).sum::<u64>()
 }
 
 /// The value that each of the attributes `ids` has where their one source has the value `source`.

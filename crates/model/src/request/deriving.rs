@@ -3,7 +3,9 @@
 use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
-use super::derived::derive;
+use freshet_governor::hold;
+
+use super::derived::{derive, resident_bytes};
 use super::limits::{MAX_ATTRIBUTE_NAME_BYTES, MAX_PATHS};
 use super::new_attribute::add_attribute;
 use super::{Declaration, DeclaredType, excerpt};
@@ -149,10 +151,13 @@ pub(super) fn add_paths_to(patches: &mut [Patch], schema: &Schema) {
             let Ok(place) = attributes.binary_search_by_key(&whole, |(id, _)| *id) else {
                 continue;
             };
-            attributes.extend(match &attributes[place].1 {
+            let derived = match &attributes[place].1 {
                 Some(value) => derive(schema, value, &paths),
                 None => paths.iter().map(|id| (*id, None)).collect(),
-            });
+            };
+            let values = derived.iter().flat_map(|(_, value)| value).map(resident_bytes);
+            hold(size_of_val(&derived[..]) as u64 + values.sum::<u64>());
+            attributes.extend(derived);
             attributes.sort_unstable_by_key(|(id, _)| *id);
         }
     }

@@ -2,6 +2,9 @@
 //!
 //! That takes time in proportion to the request, so a large one is bound off the async threads, and
 //! a write is bound a second time only if the schema changes while it waits.
+//!
+//! The parser has charged only for what the client sent, and a schema can make much more of that. So every
+//! binding runs under a meter.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +32,7 @@ type Outcome = Result<Option<Bound>, Error>;
 #[derive(Clone)]
 pub(crate) struct Bound {
     pub batch: Arc<Batch>,
-    /// Covers what the schema has made of its filters, if that is much.
+    /// Covers what binding has made, if that is much: compiled filters, paths' values and vectors.
     _memory: Option<Arc<Reservation>>,
 }
 
@@ -56,19 +59,16 @@ async fn bind_within(
     schema: &Option<Arc<Schema>>,
     memory: Reservation,
 ) -> Outcome {
-    // The parser has charged for all of a write that has no filter.
-    let may_grow = request.reads_rows();
-    let free_bytes = if may_grow { UNCHARGED_REQUEST_BYTES } else { u64::MAX };
     // The size leaves out filters, and a short one can take long to compile.
-    let inline = || within(INLINE_BIND_TIME, free_bytes, || request.bind(name, schema.as_ref()));
+    let bind = || request.bind(name, schema.as_ref());
+    let inline = || within(INLINE_BIND_TIME, UNCHARGED_REQUEST_BYTES, bind);
     let is_brief = request.logical_bytes() < INLINE_BIND_BYTES && budget.has_room(host);
     if let Some(batch) = is_brief.then(|| budget.spend(host, inline)).flatten() {
         return Ok(batch?.map(|batch| Bound { batch: Arc::new(batch), _memory: None }));
     }
     let (request, name, schema) = (request.clone(), name.clone(), schema.clone());
     let metered = move || {
-        let bind = || request.bind(&name, schema.as_ref());
-        let batch = if may_grow { memory.cover(bind)? } else { bind() }?;
+        let batch = memory.cover(|| request.bind(&name, schema.as_ref()))??;
         Ok(batch.map(|batch| Bound { batch: Arc::new(batch), _memory: Some(Arc::new(memory)) }))
     };
     host.compute(Lane::Write, metered).await

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
-use freshet_governor::{Governor, Pool, Reservation, Tenant, hold, spend, within};
+use freshet_governor::{Governor, Pool, Reservation, Scratch, Tenant, hold, spend, within};
 use freshet_host::{Lane, Share};
 use freshet_model::request::{check_row_arrays, check_row_text};
 use freshet_model::{
@@ -310,12 +310,26 @@ impl Resolver<'_> {
         {
             return self.patch_some(selection, patch, tested);
         }
-        let stored = self.documents(&ids)?.into_iter().flatten();
-        let patched = Vec::from_iter(stored.map(|it| patch.apply(it, &self.batch.schema)));
-        let bytes = patched.iter().map(|it| self.size(&it.id, Some(it))).sum();
-        if selection.allow_partial && self.is_too_much_for_a_part(bytes) {
-            return self.patch_some(selection, patch, tested);
+        let schema = &self.batch.schema;
+        let mut rows =
+            self.documents(&ids)?.into_iter().flatten().map(|it| patch.apply(it, schema));
+        if !selection.allow_partial {
+            return rows.try_for_each(|it| self.write(Kind::Patch, it.id.clone(), Some(it)));
         }
+        // Each row gets its own copy of the patch, so each is counted before the next is made.
+        let (mut patched, mut bytes, mut memory) = (Vec::new(), 0, Scratch::default());
+        while let Some(row) = rows.next() {
+            let row_bytes = self.size(&row.id, Some(&row));
+            spend(row_bytes);
+            memory.grow(row.resident_bytes());
+            bytes += row_bytes;
+            if self.is_too_much_for_a_part(bytes) {
+                drop((rows, patched, memory));
+                return self.patch_some(selection, patch, tested);
+            }
+            patched.push(row);
+        }
+        drop(memory);
         patched.into_iter().try_for_each(|it| self.write(Kind::Patch, it.id.clone(), Some(it)))
     }
 
