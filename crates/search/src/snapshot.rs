@@ -10,14 +10,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::filter::SegmentFilter;
-use freshet_format::{ObjectId, ReadError, Reader};
+use freshet_format::{Damaged, ObjectId, ReadError, Reader};
 use freshet_model::{Field, Id, Schema, Size, Vector, VectorId};
 
 use crate::corpus::Corpus;
 use crate::key::Key;
+use crate::predicate::Prepared;
 use crate::segment::Split;
 use crate::segment::{IdLookups, LiveSegment, Lookup, Segment, SegmentInfo};
-use crate::tail::{Chunk, Tail};
+use crate::tail::{Chunk, Tail, TailMatches};
 use crate::{Checkpoint, Hidden, Round, bitmap};
 
 /// Segments and exactly the log they lack, as one immutable value. Cheap to clone.
@@ -76,9 +77,7 @@ impl Snapshot {
 
     /// The same documents, under a schema that has grown from its own.
     pub fn with_schema(&self, schema: Arc<Schema>) -> Self {
-        let mut tail = self.0.tail.clone();
-        tail.derive(&schema);
-        Self::new(schema, self.0.segments.clone(), tail)
+        Self(Arc::new(Contents { schema, corpus: None, ..Contents::clone(&self.0) }))
     }
 
     pub(crate) fn of_segments(schema: Arc<Schema>, segments: Vec<LiveSegment>) -> Self {
@@ -132,7 +131,6 @@ impl Snapshot {
         let mut segments = self.0.segments.clone();
         let wanted = (0..segments.len()).map(|index| (index, Lookup::Listed(&ids)));
         lookups.run(&mut segments, wanted, reader)?;
-        tail.derive(&schema);
         tail.compact(&schema);
         Ok(Self::new(schema, segments, tail))
     }
@@ -303,7 +301,7 @@ impl Snapshot {
             holding.push((index, rows));
         }
         round.finish()?;
-        let live = self.0.tail.select(None)?;
+        let live = self.select_in_tail(None)?;
         let in_tail = || live.documents(&self.0.tail).filter_map(|it| it.vectors.get(attribute));
         let in_segments: u64 = holding.iter().map(|(_, rows)| u64::from(bitmap::count(rows))).sum();
         let total = in_segments + in_tail().count() as u64;
@@ -323,6 +321,11 @@ impl Snapshot {
 
     pub(crate) fn live_segments(&self) -> &[LiveSegment] {
         &self.0.segments
+    }
+
+    /// The tail's live rows that pass `filter`.
+    pub(crate) fn select_in_tail(&self, filter: Option<&Prepared>) -> Result<TailMatches, Damaged> {
+        self.0.tail.select(&self.0.schema, filter)
     }
 
     pub(crate) fn tail(&self) -> &Tail {

@@ -2,7 +2,7 @@
 
 use freshet_format::{Damaged, ReadError, Reader};
 use freshet_governor::Helpers;
-use freshet_model::{Aggregate, Answer};
+use freshet_model::{Aggregate, Answer, Field};
 
 use super::parallel;
 use super::scope::{Scope, SegmentScope};
@@ -88,14 +88,18 @@ impl Aggregates {
         round.finish()?;
 
         let tail = scope.snapshot.tail();
-        let matches = tail.select(scope.filter.as_ref())?;
+        let matches = scope.snapshot.select_in_tail(scope.filter.as_ref())?;
         let mut numbers = Vec::new();
         for Accumulator { label, aggregate, segments } in &self.0 {
             let mut total = Total::new(aggregate, scope.snapshot.schema());
             segments.iter().for_each(|progress| total.absorb(&progress.total));
             match aggregate {
                 Aggregate::Count => total.add_rows(matches.count()),
-                _ => matches.documents(tail).for_each(|document| total.add_document(document)),
+                _ => {
+                    let read = aggregate.field().and_then(Field::attribute);
+                    let rows = matches.views(tail, scope.snapshot.schema(), read.as_slice());
+                    rows.for_each(|document| total.add_document(&document));
+                }
             }
             numbers.push(finish(label, total)?);
         }

@@ -3,11 +3,12 @@
 //! Only the groups with the lowest keys are kept, as many as the answer has room for. With no keys,
 //! all rows make one group: that serves ungrouped aggregates which need a row's fields together.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_format::{Damaged, ReadError, Reader, Round};
 use freshet_governor::{Helpers, hold, spend};
-use freshet_model::{Aggregate, Answer, Field, Grouping, Schema, Term};
+use freshet_model::{Aggregate, Answer, AttributeId, Document, Field, Grouping, Schema, Term};
 
 use super::cells::{Need, RowValues, SegmentCells};
 use super::facets::{Facets, one_facet, totals_of};
@@ -101,7 +102,7 @@ impl Groups {
         round.finish()?;
 
         let tail = scope.snapshot.tail();
-        let in_tail = tail.select(scope.filter.as_ref())?;
+        let in_tail = scope.snapshot.select_in_tail(scope.filter.as_ref())?;
         let (grouping, schema) = (&self.grouping, scope.snapshot.schema());
         let (mut segments, mut others) = (Vec::new(), Vec::new());
         for gathered in self.segments.drain(..) {
@@ -113,6 +114,14 @@ impl Groups {
                 }
             }
         }
+        let read = attributes_read(grouping);
+        // A table borrows its keys, so the copies of rows that lag must outlive it.
+        let lags = !tail.lacking(schema).is_empty();
+        let count = |view: &Cow<'_, Document>| match view {
+            Cow::Borrowed(_) => hold(size_of::<Document>() as u64),
+            Cow::Owned(copy) => hold(copy.resident_bytes()),
+        };
+        let views = lags.then(|| Vec::from_iter(in_tail.views(tail, schema, &read).inspect(count)));
         let table_of = |segments| Table::of_segments(grouping, schema, segments);
         let selected = scope.selections.iter().zip(scope.snapshot.live_segments());
         let nanos = || {
@@ -128,11 +137,21 @@ impl Groups {
             }
             None => table_of(&segments)?,
         };
-        in_tail.documents(tail).try_for_each(|document| table.add(&document))?;
+        match &views {
+            Some(views) => views.iter().try_for_each(|view| table.add(&&**view))?,
+            None => in_tail.documents(tail).try_for_each(|document| table.add(&document))?,
+        }
         let answer = finish(table, others)?;
         segments.into_iter().for_each(SegmentCells::discard);
         Ok(answer)
     }
+}
+
+/// The attributes that `grouping` reads, in ascending order.
+fn attributes_read(grouping: &Grouping) -> Vec<AttributeId> {
+    let counted = grouping.aggregates.iter().filter_map(|(_, aggregate)| aggregate.field());
+    let fields = grouping.terms().flat_map(Term::fields).chain(counted);
+    Vec::from_iter(BTreeSet::from_iter(fields.filter_map(Field::attribute)))
 }
 
 /// The value of `term`, which is no array, in `row`.

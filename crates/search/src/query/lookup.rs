@@ -41,10 +41,16 @@ impl Snapshot {
         reader: &Reader,
     ) -> Result<Vec<Option<Document>>, ReadError> {
         let mut documents = vec![None; ids.len()];
-        let mut sought = Vec::new();
+        let (mut sought, lacking) = (Vec::new(), self.tail().lacking(self.schema()));
+        let copy = |logged: &Document| {
+            count_kept(logged);
+            let mut document = logged.clone();
+            lacking.complete(&mut document);
+            document
+        };
         for (index, id) in ids.iter().enumerate() {
             match self.tail().get(id) {
-                Some(document) => documents[index] = document.inspect(|it| count_kept(it)).cloned(),
+                Some(document) => documents[index] = document.map(copy),
                 None => sought.push((Key::of(&id.0), index)),
             }
         }

@@ -65,6 +65,8 @@ const DECODED_ROW_NANOS: u64 = 150;
 const TESTED_VALUE_NANOS: u64 = 5_000;
 const WALKED_ROW_NANOS: u64 = 4;
 const TAIL_ROW_NANOS: u64 = 15;
+/// While the tail lags, any query may have to parse its rows.
+const LAGGING_BYTE_NANOS: u64 = 8;
 const FILTERED_ROWS_PER_NANO: u64 = 32;
 /// For work whose cost shows only as it goes, and which should never run on an async thread.
 const UNFORESEEN_NANOS: u64 = 3_000_000;
@@ -317,7 +319,9 @@ impl Search {
             }
             Work::Resuming(..) | Work::Reading(_) | Work::Nothing => 0,
         };
-        (filter.as_ref().map_or(0, filtering), work)
+        let lags = !snapshot.tail().lacking(snapshot.schema()).is_empty();
+        let deriving = if lags { snapshot.size().unindexed_bytes * LAGGING_BYTE_NANOS } else { 0 };
+        (filter.as_ref().map_or(0, filtering), work + deriving)
     }
 
     /// Goes on as far as the blocks in memory allow. Call it again after [`ReadError::Missing`].

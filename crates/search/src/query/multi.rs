@@ -59,7 +59,9 @@ impl ByMultiVector {
         }
         round.finish()?;
         let tail = scope.snapshot.tail();
-        for ((chunk, mask), index) in tail.select(scope.filter.as_ref())?.by_chunk(tail).zip(0..) {
+        for ((chunk, mask), index) in
+            scope.snapshot.select_in_tail(scope.filter.as_ref())?.by_chunk(tail).zip(0..)
+        {
             for row in bitmap::ones(mask) {
                 if let Some(value) = chunk.documents()[row as usize].scalar(*field) {
                     best.offer(Key::of(value), Place { part: Part::Chunk(index), row });

@@ -241,7 +241,7 @@ fn selected<'a>(
 ) -> Result<&'a TailMatches, Damaged> {
     Ok(match kept {
         Some(tail) => tail,
-        unset => unset.insert(snapshot.tail().select(filter)?),
+        unset => unset.insert(snapshot.select_in_tail(filter)?),
     })
 }
 

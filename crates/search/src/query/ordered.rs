@@ -22,6 +22,7 @@ use crate::key::{Cut, Key, OwnedKey};
 use crate::predicate::Predicate;
 use crate::scan::{ColumnScan, MIN_SHARE_BYTES, POSTING_BYTES, RowScan};
 use crate::segment::Access;
+use crate::tail::Lag;
 use crate::{Round, bitmap};
 use freshet_vector::{Candidates, Part};
 
@@ -76,6 +77,8 @@ impl Order {
 pub(super) struct ByField {
     order: Order,
     segments: Vec<FirstRows>,
+    /// The first rows of the chunks that lag for the field, and so have no key to lend.
+    lagging: Vec<(Option<OwnedKey>, Id, Place)>,
 }
 
 /// The search for one segment's first rows.
@@ -105,7 +108,7 @@ impl ByField {
         let are_many = count.saturating_mul(segments.max(1)) > MOST_UNCHARGED_ROWS;
         let row_bytes = are_many.then_some(copies * size_of::<Found>() as u64);
         let segments = (0..segments).map(|_| FirstRows::default()).collect();
-        Self { order: Order { field, descending, count, row_bytes }, segments }
+        Self { order: Order { field, descending, count, row_bytes }, segments, lagging: Vec::new() }
     }
 
     pub fn field(&self) -> Field {
@@ -192,9 +195,22 @@ impl ByField {
         round.finish()?;
 
         let tail = scope.snapshot.tail();
-        let matches = tail.select(scope.filter.as_ref())?;
-        let mut in_tail = Vec::new();
+        let matches = scope.snapshot.select_in_tail(scope.filter.as_ref())?;
+        let (mut in_tail, read) = (Vec::new(), order.field.attribute());
+        self.lagging.clear();
         for ((chunk, mask), index) in matches.by_chunk(tail).zip(0..) {
+            if let Some(lag) = chunk.lag(scope.snapshot.schema(), read.as_slice()) {
+                let mut memory = Scratch::default();
+                self.lagging.extend(bitmap::ones(mask).map(|row| {
+                    let document = Lag::view(Some(&lag), &chunk.documents()[row as usize]);
+                    let key = document.scalar(order.field).map(Key::of);
+                    memory.grow(key.map_or(0, |key| order.charge_for(key)));
+                    let place = Place { part: Part::Chunk(index), row };
+                    (key.map(Key::to_owned), document.id.clone(), place)
+                }));
+                order.keep_first(&mut self.lagging);
+                continue;
+            }
             // A chunk's rows ascend by id, so only those at one end can lead an order by id.
             let spare = (bitmap::count(mask) as usize).saturating_sub(order.count);
             let (skip, take) = match order.field {
@@ -206,6 +222,11 @@ impl ByField {
                 let key = document.field(order.field).and_then(<[_]>::first).map(Key::of);
                 (key, &document.id, Place { part: Part::Chunk(index), row })
             }));
+        }
+        for (key, id, place) in &self.lagging {
+            let key = key.as_ref().map(OwnedKey::as_key);
+            hold(key.map_or(0, |key| order.charge_for(key)));
+            in_tail.push((key, id, *place));
         }
         order.keep_first(&mut in_tail);
 

@@ -71,5 +71,5 @@ fn count_matches(scope: &mut Scope, reader: &Reader) -> Result<usize, ReadError>
         rows += round.attempt(matches)?.unwrap_or(0);
     }
     round.finish()?;
-    Ok(rows + scope.snapshot.tail().select(scope.filter.as_ref())?.count() as usize)
+    Ok(rows + scope.snapshot.select_in_tail(scope.filter.as_ref())?.count() as usize)
 }

@@ -13,6 +13,7 @@ use super::scope::Scope;
 use crate::row::StoredRow;
 use crate::scan::Window;
 use crate::segment::Segment;
+use crate::tail::Lag;
 use crate::{Round, Snapshot};
 use freshet_vector::Part;
 
@@ -55,8 +56,10 @@ impl Place {
             Part::Chunk(index) => {
                 let chunk = &snapshot.tail().chunks()[index as usize].chunk;
                 let whole = &chunk.documents()[self.row as usize];
+                let lag = chunk.lag(snapshot.schema(), &projection.attributes);
+                let view = Lag::view(lag.as_ref(), whole);
                 let attributes = projection.attributes.iter();
-                let attributes = attributes.filter_map(|id| Some((*id, whole.get(*id)?.clone())));
+                let attributes = attributes.filter_map(|id| Some((*id, view.get(*id)?.clone())));
                 Document {
                     id: whole.id.clone(),
                     vectors: whole.vectors.only(&projection.vectors),

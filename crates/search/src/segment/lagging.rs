@@ -121,7 +121,7 @@ impl<'a> Completer<'a> {
     fn append(&mut self, row: StoredRow<'_>) -> Result<(), Damaged> {
         let Self { schema, derivations, stamp, attributes, bytes } = self;
         let complete = |document: &mut Document| {
-            derivations.complete(document);
+            drop(derivations.complete_briefly(document));
             if let Some(stamp) = stamp {
                 *document = document.stamped(*stamp);
             }

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use freshet_format::Damaged;
 use freshet_model::text::TokenTest;
-use freshet_model::{AttributeId, Changes, Derivations, Document, Id, Schema};
+use freshet_model::{AttributeId, Changes, Document, Id, Schema};
 
+use super::lagging::{Lag, known_attributes};
 use crate::blocks::ensure;
 use crate::index::text::matching;
 use crate::index::{Indexes, Kind, TailIndexes};
@@ -31,7 +32,7 @@ struct Contents {
     document_bytes: u64,
     delete_bytes: u64,
     excess_bytes: u64,
-    /// How many attributes its schema had. Its documents lack only the derived ones that came later.
+    /// Its documents have all that is derived among so many attributes, and [lag](Lag) for the rest.
     known_attributes: usize,
 }
 
@@ -47,8 +48,6 @@ impl Chunk {
             && documents.iter().all(|document| deletes.binary_search(&document.id).is_err());
         ensure(distinct, "an entry changes an id twice")?;
 
-        let derivations = schema.derivations(0);
-        documents.iter_mut().for_each(|document| derivations.complete(document));
         let indexes = Indexes::tail(schema, &documents)?;
         let document_bytes = documents.iter().map(Document::logical_bytes).sum();
         Ok(Self(Arc::new(Contents {
@@ -56,7 +55,7 @@ impl Chunk {
                 + indexes.columns.least_bytes()
                 + (documents.len() + deletes.len()) as u64 * LATEST_BYTES,
             indexes,
-            known_attributes: schema.attributes.len(),
+            known_attributes: known_attributes(schema, &documents),
             document_bytes,
             delete_bytes: deletes.iter().map(|id| id.0.logical_bytes()).sum(),
             documents,
@@ -68,18 +67,13 @@ impl Chunk {
         self.0.known_attributes
     }
 
-    /// The same rows in the same order under a later `schema`, if they may lack one of its `derivations`.
-    pub(super) fn completed(&self, schema: &Schema, derivations: &Derivations) -> Option<Self> {
-        let Contents { documents, deletes, .. } = &*self.0;
-        // A replay may pass through schemas that are earlier than the head's.
-        let is_later = self.known_attributes() < schema.attributes.len();
-        (is_later && documents.iter().any(|document| derivations.concern(document))).then(|| {
-            let changes = Changes { upserts: documents.clone(), deletes: deletes.clone() };
-            Self::new(schema, changes).expect("what fits a schema fits every later one")
-        })
+    /// `None` if its rows have all the attributes of `schema` that are `read`.
+    #[inline]
+    pub(crate) fn lag<'a>(&self, schema: &'a Schema, read: &'a [AttributeId]) -> Option<Lag<'a>> {
+        Lag::new(self.0.known_attributes, schema, read)
     }
 
-    /// Its rows, ascending by id.
+    /// Its rows as they were logged, ascending by id. Read attributes that may be derived through [`Self::lag`].
     pub(crate) fn documents(&self) -> &[Document] {
         &self.0.documents
     }
@@ -114,13 +108,18 @@ impl Chunk {
     }
 
     /// Clears from `mask` the rows that fail the filter.
-    pub(super) fn refine(&self, prepared: &Prepared, mask: &mut [u64]) -> Result<(), Damaged> {
-        let columns = &self.0.indexes.columns;
-        if columns.cover(&prepared.compared) {
+    pub(super) fn refine(
+        &self,
+        schema: &Schema,
+        prepared: &Prepared,
+        mask: &mut [u64],
+    ) -> Result<(), Damaged> {
+        let (columns, lag) = (&self.0.indexes.columns, self.lag(schema, &prepared.attributes));
+        if lag.is_none() && columns.cover(&prepared.compared) {
             let otherwise = |test: &Predicate, mask: &mut [u64]| self.refine_otherwise(test, mask);
             return columns.refine(&prepared.predicate, &otherwise, mask);
         }
-        self.retain(mask, |document| prepared.filter.matches(document));
+        self.retain(mask, |document| prepared.filter.matches(&Lag::view(lag.as_ref(), document)));
         Ok(())
     }
 

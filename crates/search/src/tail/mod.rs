@@ -6,15 +6,18 @@
 
 mod chunk;
 mod compaction;
+mod lagging;
 mod latest;
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use freshet_format::Damaged;
-use freshet_model::{Changes, Document, Field, Id, Schema, Size};
+use freshet_model::{AttributeId, Changes, Derivations, Document, Field, Id, Schema, Size};
 
 pub use self::chunk::Chunk;
 use self::compaction::Extent;
+pub(crate) use self::lagging::Lag;
 use self::latest::{Change, LatestChanges};
 use crate::index::column::TailColumns;
 use crate::predicate::Prepared;
@@ -77,8 +80,8 @@ pub(crate) struct Tail {
     /// What queries search. Each has the live rows of one entry, or of a run of them.
     chunks: Vec<LiveChunk>,
     first_sequence: u64,
-    /// Every row has what is derived among this many of the schema's attributes.
-    known_attributes: usize,
+    /// Every row has what is derived among this many of the schema's attributes. `None` without entries.
+    known_attributes: Option<usize>,
     latest: LatestChanges,
 }
 
@@ -99,7 +102,8 @@ impl Tail {
     pub fn push<'a>(&mut self, chunk: &'a Chunk, new_ids: &mut Vec<&'a Id>) {
         let sequence = self.first_sequence + self.entries.len() as u64;
         let mut hides_rows = false;
-        self.known_attributes = self.known_attributes.min(chunk.known_attributes());
+        self.known_attributes =
+            self.known_attributes.into_iter().chain([chunk.known_attributes()]).min();
         for (id, _) in chunk.ids() {
             match self.latest.get(id) {
                 None => new_ids.push(id),
@@ -125,28 +129,9 @@ impl Tail {
         });
     }
 
-    /// Rebuilds the chunks that lack an attribute which `schema` has [derived](freshet_model::Source) since.
-    pub fn derive(&mut self, schema: &Schema) {
-        let derivations = schema.derivations(self.known_attributes);
-        self.known_attributes = schema.attributes.len();
-        if derivations.is_empty() {
-            return;
-        }
-        for (entry, sequence) in self.entries.iter_mut().zip(self.first_sequence..) {
-            let Some(chunk) = entry.chunk.completed(schema, &derivations) else { continue };
-            let is_live =
-                |it: &&Document| self.latest.get(&it.id).is_some_and(|it| it.sequence == sequence);
-            entry.live_bytes =
-                chunk.documents().iter().filter(is_live).map(Document::logical_bytes).sum();
-            entry.chunk = chunk;
-        }
-        for LiveChunk { chunk, entries, is_compacted, .. } in &mut self.chunks {
-            if !*is_compacted {
-                *chunk = self.entries[(entries.start - self.first_sequence) as usize].chunk.clone();
-            } else if let Some(completed) = chunk.completed(schema, &derivations) {
-                *chunk = completed;
-            }
-        }
+    /// What some of its rows may lack under `schema`.
+    pub fn lacking<'a>(&self, schema: &'a Schema) -> Derivations<'a> {
+        schema.derivations(self.known_attributes.unwrap_or(usize::MAX))
     }
 
     /// Rebuilds runs of small chunks as one each. A schema only grows, so the last describes them all.
@@ -175,7 +160,9 @@ impl Tail {
         let first_sequence = self.first_sequence + entries as u64;
         let chunks = self.chunks.iter().filter(|it| it.entries.end > first_sequence);
         let (chunks, latest) = (chunks.cloned().collect(), self.latest.since(first_sequence));
-        let mut rest = Self { entries: kept.to_vec(), chunks, first_sequence, latest, ..*self };
+        let known_attributes = kept.iter().map(|entry| entry.chunk.known_attributes()).min();
+        let mut rest =
+            Self { entries: kept.to_vec(), chunks, first_sequence, known_attributes, latest };
         let mut changed_again = Vec::new();
         if kept.is_empty() {
             return (rest, changed_again);
@@ -193,7 +180,7 @@ impl Tail {
         (rest, changed_again)
     }
 
-    /// `None` if the tail says nothing of `id`; otherwise its document, unless it is deleted.
+    /// `None` if the tail says nothing of `id`; otherwise its document as it was logged, unless it is deleted.
     pub fn get(&self, id: &Id) -> Option<Option<&Document>> {
         let latest = self.latest.get(id)?;
         let chunk = &self.entries[(latest.sequence - self.first_sequence) as usize].chunk;
@@ -221,7 +208,11 @@ impl Tail {
     }
 
     /// The live rows that pass `filter`.
-    pub fn select(&self, filter: Option<&Prepared>) -> Result<TailMatches, Damaged> {
+    pub fn select(
+        &self,
+        schema: &Schema,
+        filter: Option<&Prepared>,
+    ) -> Result<TailMatches, Damaged> {
         let word_counts = self.chunks.iter().map(|live| bitmap::words_for(live.chunk.rows()));
         let mut words = vec![0; word_counts.sum()];
         let mut rest = words.as_mut_slice();
@@ -236,7 +227,7 @@ impl Tail {
                 (mask, rest) = rest.split_at_mut(bitmap::words_for(chunk.rows()));
                 hidden.fill_live(chunk.rows(), 0, mask);
                 if let Some(filter) = filter {
-                    chunk.refine(filter, mask)?;
+                    chunk.refine(schema, filter, mask)?;
                 }
             }
         }
@@ -262,6 +253,20 @@ impl TailMatches {
         })
     }
 
+    /// Its rows, each with at least its id and the attributes that are `read`.
+    pub fn views<'a>(
+        &'a self,
+        tail: &'a Tail,
+        schema: &'a Schema,
+        read: &'a [AttributeId],
+    ) -> impl Iterator<Item = Cow<'a, Document>> {
+        self.by_chunk(tail).flat_map(move |(chunk, mask)| {
+            let (lag, documents) = (chunk.lag(schema, read), chunk.documents());
+            bitmap::ones(mask).map(move |row| Lag::view(lag.as_ref(), &documents[row as usize]))
+        })
+    }
+
+    /// Its rows as they were logged.
     pub fn documents<'a>(&'a self, tail: &'a Tail) -> impl Iterator<Item = &'a Document> {
         self.by_chunk(tail).flat_map(|(chunk, mask)| {
             bitmap::ones(mask).map(|row| &chunk.documents()[row as usize])

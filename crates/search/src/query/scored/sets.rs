@@ -24,7 +24,7 @@ impl Sets {
         for (selection, live) in selections.iter().zip(snapshot.live_segments()) {
             sets.in_segments.push(selection.matches(live)?.to_bitmap());
         }
-        for (_, set) in snapshot.tail().select(filter)?.by_chunk(snapshot.tail()) {
+        for (_, set) in snapshot.select_in_tail(filter)?.by_chunk(snapshot.tail()) {
             sets.in_tail.extend_from_slice(set);
             sets.starts.push(sets.in_tail.len());
         }

@@ -13,6 +13,7 @@ use crate::key::Key;
 use crate::query::scope::{SegmentScope, type_of_field};
 use crate::query::values::ValueScan;
 use crate::scan::Window;
+use crate::tail::Lag;
 use crate::{Chunk, bitmap};
 
 #[derive(Default)]
@@ -93,7 +94,10 @@ impl Worths {
         window: &mut Window,
     ) -> Self {
         let mut rows = Rows::new(function, schema, chunk.documents().len() as u32, window);
+        let read = function.field.attribute();
+        let lag = chunk.lag(schema, read.as_slice());
         for (document, row) in chunk.documents().iter().zip(0..) {
+            let document = &*Lag::view(lag.as_ref(), document);
             if function.sparse().is_some() {
                 rows.cells[row as usize] = function.worth_in(document).to_f64().to_bits();
             } else if let Some(key) = document.scalar(function.field).map(Key::of) {
