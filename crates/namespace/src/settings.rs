@@ -5,6 +5,9 @@ use std::time::Duration;
 /// See [`Settings::collect_within`].
 const MAX_COLLECT_WITHIN: Duration = Duration::from_secs(3600);
 
+/// See [`Settings::local_job_bytes`].
+const MAX_LOCAL_JOB_BYTES: u64 = 512 << 20;
+
 /// A tail's rows and indexes take up to about this many times what the backlog counts.
 pub(crate) const RESIDENT_PER_BACKLOG_BYTE: u64 = 3;
 
@@ -63,6 +66,11 @@ impl Settings {
     /// the bucket and the caches within this time.
     pub fn collect_within(&self) -> Duration {
         self.purge_within.min(MAX_COLLECT_WITHIN)
+    }
+
+    /// The memory of the indexer that a node runs for loads and copies, if the cluster has none.
+    pub fn local_job_bytes(&self) -> u64 {
+        self.request_memory_bytes.min(MAX_LOCAL_JOB_BYTES)
     }
 
     /// For how long the deletion of a namespace with no retention of its own can be undone.

@@ -37,9 +37,6 @@ use crate::registry::intent::{Creation, Intent};
 use crate::registry::owned::Owned;
 use crate::{controller, copy, overview, peer_service, revocation, stocktaking};
 
-/// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
-const LOCAL_JOB_BYTES: u64 = 512 << 20;
-
 /// An open namespace, for operators.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -85,7 +82,7 @@ impl Namespaces {
         cluster: Cluster,
         settings: Settings,
     ) -> Self {
-        let local_indexer = Indexer::new(host.clone(), bucket.clone(), LOCAL_JOB_BYTES);
+        let local_indexer = Indexer::new(host.clone(), bucket.clone(), settings.local_job_bytes());
         let context = Context::new(host.clone(), bucket, cache, cluster, settings);
         let registry = Registry::new(context, follower_rpc::upstream);
         let sweeper = Sweeper::new(registry.clone());

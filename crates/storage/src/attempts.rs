@@ -14,19 +14,32 @@ pub struct Attempts {
 impl Attempts {
     /// Repeats `attempt` for as long as it fails, and `goes_on` says so of the error. Both get its number, from 1.
     pub async fn run<T, Attempt: Future<Output = Result<T, Error>>>(
-        mut self,
+        self,
         host: &Host,
         goes_on: impl Fn(&Error, u32) -> bool,
         attempt: impl Fn(u32) -> Attempt,
     ) -> Result<T, Error> {
-        for number in 1..self.most {
+        self.run_through_outages(host, || false, goes_on, attempt).await
+    }
+
+    /// The same, but an attempt does not count if it ends while the bucket `is_in_outage`, since that says nothing of the
+    /// work. So the caller must have another reason to stop.
+    pub async fn run_through_outages<T, Attempt: Future<Output = Result<T, Error>>>(
+        mut self,
+        host: &Host,
+        is_in_outage: impl Fn() -> bool,
+        goes_on: impl Fn(&Error, u32) -> bool,
+        attempt: impl Fn(u32) -> Attempt,
+    ) -> Result<T, Error> {
+        let mut number = 1;
+        loop {
             match attempt(number).await {
-                Err(error) if goes_on(&error, number) => {}
+                Err(error) if may_pass(&error) && is_in_outage() => {}
+                Err(error) if number < self.most && goes_on(&error, number) => number += 1,
                 result => return result,
             }
             host.sleep(host.jitter(self.pauses.next_pause())).await;
         }
-        attempt(self.most).await
     }
 }
 

@@ -27,31 +27,39 @@ const MAX_UNBUILT_RUNS: usize = 256;
 /// Each has a line in the head. At their usual size, so many hold two terabytes.
 const MAX_RUNS: usize = 4096;
 
-/// With these pauses, a job outlasts a few minutes of failures.
+/// With these pauses, a job outlasts a few minutes of failures, beside any outage of the bucket.
 const ATTEMPTS: Attempts = Attempts {
     most: 20,
     pauses: Backoff::new(Duration::from_millis(250), Duration::from_secs(15)),
 };
 const MAX_TIMEOUT_FACTOR: u32 = 4;
 
-/// What a node spares for jobs if the cluster has no indexer.
-const LOCAL_MEMORY_BYTES: u64 = 512 << 20;
 const MEMORY_UNIT_BYTES: u64 = 1 << 20;
 
 /// A job takes at most half of what a merge may. Its segment is then too large to count as waiting for one.
 pub(super) fn run_limits(tenure: &Tenure) -> RunLimits {
     let smallest = tenure.context.cluster.view().indexer_memory_bytes();
-    let limit_bytes = indexer::merge_limit_bytes(smallest.unwrap_or(LOCAL_MEMORY_BYTES));
-    RunLimits {
-        least_bytes: tenure.context.settings.backlog_limit_bytes / 4,
-        most_memory_bytes: limit_bytes.min(merge_limit_bytes(tenure)) / 2,
-    }
+    let least_bytes = tenure.context.settings.backlog_limit_bytes / 4;
+    RunLimits { least_bytes, most_memory_bytes: job_limit_bytes(tenure, smallest) / 2 }
+}
+
+/// The most that a job may take on the `smallest` indexer, or on this node if there is none.
+fn job_limit_bytes(tenure: &Tenure, smallest: Option<u64>) -> u64 {
+    let memory_bytes = smallest.unwrap_or(tenure.context.settings.local_job_bytes());
+    indexer::merge_limit_bytes(memory_bytes).min(merge_limit_bytes(tenure))
+}
+
+/// What one job has made of some parts of a run.
+struct Piece {
+    parts: usize,
+    rows: u64,
+    built: (Option<SegmentInfo>, Output),
 }
 
 #[derive(Default)]
 struct Progress {
-    /// By the number of their run.
-    segments: BTreeMap<usize, (Option<SegmentInfo>, Output)>,
+    /// By the number of their run, and the place in it of their first part.
+    segments: BTreeMap<(usize, usize), (Option<SegmentInfo>, Output)>,
     built_runs: usize,
     rows: u64,
     has_failed: bool,
@@ -100,7 +108,8 @@ impl Builder {
     pub fn new(tenure: Arc<Tenure>, collector: Arc<Collector>, fallback: Indexer) -> Self {
         let view = tenure.context.cluster.view();
         let bytes: u64 = view.roster.members.iter().filter_map(|it| it.memory_bytes).sum();
-        let memory_units = (bytes.max(LOCAL_MEMORY_BYTES) / MEMORY_UNIT_BYTES).min(1 << 24) as u32;
+        let bytes = bytes.max(tenure.context.settings.local_job_bytes());
+        let memory_units = (bytes / MEMORY_UNIT_BYTES).clamp(1, 1 << 24) as u32;
         let (memory, results) = (Semaphore::new(memory_units as usize), Results::default());
         let site = Arc::new(Site { tenure, collector, fallback, memory, memory_units, results });
         Self { site, jobs: Vec::new(), opening: None }
@@ -122,7 +131,8 @@ impl Builder {
 
     /// Refuses a further part, if there is no room for its run.
     pub fn check_room(&self) -> Result<(), Error> {
-        if self.jobs.len() >= MAX_RUNS {
+        let segments = self.site.results.0.borrow().segments.len();
+        if self.jobs.len().max(segments) >= MAX_RUNS {
             let (name, advice) = (&self.site.tenure.name, "give the indexers more --memory");
             tracing::warn!(namespace = %name, advice, "a bulk load has too many segments");
             self.site.results.0.send_modify(|progress| progress.has_failed = true);
@@ -139,12 +149,16 @@ impl Builder {
     pub fn start(&mut self, run: Run<Output>) {
         let (site, number) = (self.site.clone(), self.jobs.len());
         self.jobs.push(self.site.tenure.context.host.spawn(async move {
-            if let Some(built) = site.persist(|factor| site.build(&run, factor)).await {
+            let mut start = 0;
+            while start < run.parts.len() {
+                let built = site.persist(|factor| site.build(&run, start, factor)).await;
+                let Some(Piece { parts, rows, built }) = built else { return };
                 site.results.0.send_modify(|progress| {
-                    progress.segments.insert(number, built);
-                    progress.built_runs += 1;
-                    progress.rows += run.measure.rows;
+                    progress.segments.insert((number, start), built);
+                    progress.built_runs += usize::from(start + parts == run.parts.len());
+                    progress.rows += rows;
                 });
+                start += parts;
             }
         }));
     }
@@ -172,17 +186,25 @@ impl Builder {
 }
 
 impl Site {
+    /// Builds as much of `run`, from its part at `start`, as fits the indexers that there are now.
     async fn build(
         &self,
-        Run { parts, measure, schema }: &Run<Output>,
+        run: &Run<Output>,
+        start: usize,
         timeout_factor: u32,
-    ) -> Result<(Option<SegmentInfo>, Output), Error> {
-        let parts = parts.iter().map(Output::id).collect();
-        let work = Work::load(schema.clone(), parts, measure.bytes, measure.text_bytes);
+    ) -> Result<Piece, Error> {
+        let Self { tenure, collector, fallback, .. } = self;
+        let smallest = tenure.context.cluster.view().indexer_memory_bytes();
+        let planned_bytes = job_limit_bytes(tenure, smallest);
+        let (parts, measure) = run.piece(start, planned_bytes / 2);
+        let work = measure.work(&run.schema, parts.iter().map(Output::id).collect());
         let units = (work.memory_bytes / MEMORY_UNIT_BYTES + 1).min(self.memory_units.into());
         let _turn = self.memory.acquire_many(units as u32).await;
-        let (work, run_on) = (Work { timeout_factor, ..work }, RunOn::AnyOr(&self.fallback));
-        Ok(run_job(&self.tenure, &self.collector, &self.tenure.name, work, run_on).await?)
+        // Only a job that was cut for this node may run here. Any other fails if its indexers go, and is cut again.
+        let run_on = smallest.map_or(RunOn::AnyOr(fallback), |_| RunOn::Any { planned_bytes });
+        let work = Work { timeout_factor, ..work };
+        let built = run_job(tenure, collector, &tenure.name, work, run_on).await?;
+        Ok(Piece { parts: parts.len(), rows: measure.rows, built })
     }
 
     /// Repeats `attempt`, which is given a factor for its time limit. `None` once the load has failed.
@@ -194,11 +216,12 @@ impl Site {
         // Damage is read twice, in case it came about on the way.
         let goes_on = |error: &Error, number| may_pass(error) || number == 1;
         let attempt = |number: u32| Box::pin(attempt(number.min(MAX_TIMEOUT_FACTOR)));
+        let is_in_outage = || context.cluster.is_in_outage();
         let result = tokio::select! {
             biased;
             // A later owner could publish none of it, since the names are of this epoch.
             _ = self.tenure.ended() => return None,
-            result = ATTEMPTS.run(&context.host, goes_on, attempt) => result,
+            result = ATTEMPTS.run_through_outages(&context.host, is_in_outage, goes_on, attempt) => result,
         };
         if let Err(error) = &result {
             tracing::warn!(namespace = %name, %error, "a bulk load has failed");

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_format::ObjectId;
 use freshet_model::request::LoadRefusal;
 use freshet_model::{
     AttributeId, Batch, Document, Error, Id, Scalar, Schema, Value, Vectors, refuse,
@@ -32,6 +33,8 @@ pub(super) struct Measure {
     /// As a backlog would count them.
     pub bytes: u64,
     pub text_bytes: u64,
+    /// How many vectors their schema had. They were not counted for later ones.
+    pub vectors: usize,
 }
 
 impl Measure {
@@ -40,6 +43,12 @@ impl Measure {
         self.logical_bytes += other.logical_bytes;
         self.bytes += other.bytes;
         self.text_bytes += other.text_bytes;
+        self.vectors = self.vectors.max(other.vectors);
+    }
+
+    /// The job that builds them from `parts`.
+    pub fn work(&self, schema: &Arc<Schema>, parts: Vec<ObjectId>) -> Work {
+        Work::load(schema.clone(), parts, self.bytes, self.text_bytes)
     }
 }
 
@@ -49,8 +58,9 @@ pub(super) type Extremes = BTreeMap<AttributeId, (u64, Value)>;
 /// Goes through the rows of a part.
 pub(super) fn survey(batch: &Batch) -> (Measure, Extremes) {
     let text_bytes = freshet_search::text_bytes(&batch.upserts, |_| true);
+    let vectors = batch.schema.vectors.len();
     let (mut measure, mut extremes) =
-        (Measure { text_bytes, ..Measure::default() }, Extremes::new());
+        (Measure { text_bytes, vectors, ..Measure::default() }, Extremes::new());
     let magnitude = |scalar: &Scalar| match *scalar {
         Scalar::Int(number) => number.unsigned_abs(),
         Scalar::Uint(number) => number,
@@ -58,7 +68,8 @@ pub(super) fn survey(batch: &Batch) -> (Measure, Extremes) {
     };
     for row in &batch.upserts {
         let bytes = backlog_bytes(&row.id, Some(row)) + batch.schema.null_bytes(row);
-        measure.add(Measure { rows: 1, logical_bytes: row.logical_bytes(), bytes, text_bytes: 0 });
+        let logical_bytes = row.logical_bytes();
+        measure.add(Measure { rows: 1, logical_bytes, bytes, ..Measure::default() });
         for (id, value) in &row.attributes {
             let most = value.elements().iter().map(magnitude).max().unwrap_or(0);
             if most > extremes.get(id).map_or(0, |(so_far, _)| *so_far) {
@@ -78,9 +89,27 @@ pub(super) struct Staged<O> {
 /// Adjoining parts, for one segment.
 pub(super) struct Run<O> {
     pub parts: Vec<O>,
-    pub measure: Measure,
+    /// One for each of those.
+    measures: Vec<Measure>,
     /// Describes them all, since a schema only grows.
     pub schema: Arc<Schema>,
+}
+
+impl<O> Run<O> {
+    /// As many of its parts from `start` on as one job can build within `most_memory_bytes`, but at least one.
+    /// That is all of them, unless the indexers that it was cut for have gone.
+    pub fn piece(&self, start: usize, most_memory_bytes: u64) -> (&[O], Measure) {
+        let (mut end, mut measure) = (start + 1, self.measures[start]);
+        for next in &self.measures[end..] {
+            let mut with_next = measure;
+            with_next.add(*next);
+            if with_next.work(&self.schema, Vec::new()).memory_bytes > most_memory_bytes {
+                break;
+            }
+            (end, measure) = (end + 1, with_next);
+        }
+        (&self.parts[start..end], measure)
+    }
 }
 
 /// The bounds on a run, which one part may pass by itself.
@@ -230,9 +259,11 @@ impl<O> Draft<O> {
         let wanted_bytes = limits.least_bytes.max(self.total.bytes / RUN_DIVISOR);
         let mut measure = Measure::default();
         for (count, part) in self.loose.iter().enumerate() {
+            // In one segment, the rows from before a vector would each get a stand-in for it.
+            let differs = part.measure.vectors != measure.vectors;
             measure.add(part.measure);
-            let work = Work::load(schema.clone(), Vec::new(), measure.bytes, measure.text_bytes);
-            if count > 0 && work.memory_bytes > limits.most_memory_bytes {
+            let memory_bytes = measure.work(&schema, Vec::new()).memory_bytes;
+            if count > 0 && (differs || memory_bytes > limits.most_memory_bytes) {
                 return self.cut(count);
             }
             if measure.bytes >= wanted_bytes || count + 1 == MAX_RUN_PARTS {
@@ -243,12 +274,8 @@ impl<O> Draft<O> {
     }
 
     fn cut(&mut self, count: usize) -> Option<Run<O>> {
-        let (mut parts, mut measure) = (Vec::new(), Measure::default());
-        for part in self.loose.drain(..count) {
-            measure.add(part.measure);
-            parts.push(part.object);
-        }
-        Some(Run { parts, measure, schema: self.schema.clone()? }).filter(|_| count > 0)
+        let (parts, measures) = self.loose.drain(..count).map(|it| (it.object, it.measure)).unzip();
+        Some(Run { parts, measures, schema: self.schema.clone()? }).filter(|_| count > 0)
     }
 
     /// The parts that are too few for a full run.
@@ -330,5 +357,25 @@ mod tests {
         let limits = RunLimits { least_bytes: 1000, most_memory_bytes: 70 };
         assert_eq!(draft.take_run(limits).unwrap().parts, [0, 1]);
         assert!(draft.take_run(limits).is_none());
+    }
+
+    #[test]
+    fn a_run_is_built_in_pieces_by_a_smaller_indexer_than_it_was_cut_for() {
+        let mut draft = draft();
+        (0..3).try_for_each(|start| add(&mut draft, start..start + 1)).unwrap();
+        let run = draft.take_run(LIMITS).unwrap();
+        assert_eq!(run.piece(0, u64::MAX).0, [0, 1, 2]);
+        assert_eq!([run.piece(0, 70).0, run.piece(2, 70).0], [&[0, 1][..], &[2]]);
+        assert_eq!(run.piece(1, 0).0, [1]);
+    }
+
+    #[test]
+    fn no_run_reaches_across_the_adding_of_a_vector() {
+        let mut draft = draft();
+        add(&mut draft, 0..1).unwrap();
+        let measure = Measure { rows: 1, bytes: 10, vectors: 1, ..Measure::default() };
+        draft.add(1..2, None, Staged { object: 1, measure }).unwrap();
+        assert_eq!(draft.take_run(LIMITS).unwrap().parts, [0]);
+        assert_eq!(draft.take_last_run().unwrap().parts, [1]);
     }
 }
