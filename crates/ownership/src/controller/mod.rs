@@ -27,8 +27,8 @@ use self::survey::{Surveyed, survey};
 use crate::controller::handover::hand_over;
 use crate::controller::larger_node::pass_on;
 use crate::placement::{
-    Action, Condition, Facts, Node, NodeLoad, Peer, Plan, Rank, Recency, Standing, Usage, decide,
-    density,
+    Action, Condition, Facts, Node, NodeLoad, Peer, Plan, Rank, Recency, Standing, TailLimits,
+    Usage, decide, density,
 };
 use crate::registry::Registry;
 use crate::registry::owned::{Owned, Rest};
@@ -120,10 +120,11 @@ async fn until_swamped(registry: &Registry) {
 /// Gives up followers whose tails outgrow their memory. True if the rest are large enough to need
 /// watching, since a tail can grow by hundreds of megabytes between two ordinary ticks.
 fn limit_followed_tails(registry: &Registry) -> bool {
-    let at_least = usize::from(registry.context.memory.is_tight());
+    let is_tight = registry.context.memory.is_tight();
     let (limit_bytes, mut followed) = (followed_tail_limit(registry), registry.followed.write());
-    if at_least > 0 || followed.tail_bytes() > limit_bytes {
-        followed.shed_tails(limit_bytes, at_least);
+    if is_tight || followed.tail_bytes() > limit_bytes {
+        let heir_bytes = registry.context.settings.backlog_memory_bytes;
+        followed.shed_tails(TailLimits { heir_bytes, other_bytes: limit_bytes }, is_tight);
     }
     followed.tail_bytes() > limit_bytes / 8
 }

@@ -88,11 +88,12 @@ pub(crate) fn obey(registry: &Arc<Registry>, orders: Orders) -> Reports {
 fn room(registry: &Registry) -> Room {
     let context = &registry.context;
     let state = node_state(registry, &context.cluster.view());
+    let held_bytes = context.memory.held_bytes(freshet_governor::Pool::Backlogs);
     let mut room = Room {
         caches: Caches::new(context.cache.own_load()),
         // Less than the limit, so that a follower which was just dropped is not taken on again at once.
         tail_bytes: (!context.memory.is_tight()).then(|| followed_tail_limit(registry) / 4 * 3),
-        backlog_bytes: context.settings.backlog_memory_bytes,
+        backlog_bytes: context.settings.backlog_memory_bytes.saturating_sub(held_bytes),
         load: node_load(registry),
         is_closed: matches!(state, Node::Stopping | Node::Closed),
         warming_bytes: 0,

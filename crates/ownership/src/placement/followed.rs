@@ -47,6 +47,10 @@ impl Entry {
         self.assignment.is_none() && last_used.is_some_and(|it| now >= it + STAND_IN_KEPT_FOR)
     }
 
+    fn is_heir(&self) -> bool {
+        self.assignment.as_ref().is_some_and(|(it, _)| it.duty.is_heir())
+    }
+
     /// One that is still loading counts for what its owner has said.
     fn tail_bytes(&self) -> u64 {
         let announced = self.assignment.as_ref().map_or(0, |(it, _)| it.tail_bytes);
@@ -78,6 +82,38 @@ fn in_the_way<'a>(assigned: impl Iterator<Item = &'a Assignment>, mut caches: Ca
         !stays
     });
     assigned.into_iter().map(|it| it.name.clone()).collect()
+}
+
+/// The memory for the tails of heirs, and for those of the other followers.
+#[derive(Clone, Copy)]
+pub(crate) struct TailLimits {
+    pub heir_bytes: u64,
+    pub other_bytes: u64,
+}
+
+/// Which of some tails to drop: the largest, until the rest of their kind fit. If memory `is_tight`, at least one goes.
+/// That is an heir's only once no other is left, since a move is then likely to become a release.
+fn tails_to_shed<N: Ord>(
+    tails: impl Iterator<Item = (bool, u64, N)>,
+    limits: TailLimits,
+    is_tight: bool,
+) -> Vec<N> {
+    let mut tails = Vec::from_iter(tails.filter(|(is_heir, bytes, _)| !is_heir || *bytes > 0));
+    tails.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| (b.1, &b.2).cmp(&(a.1, &a.2))));
+    let sum = |of_heirs| tails.iter().filter(|it| it.0 == of_heirs).map(|it| it.1).sum::<u64>();
+    let mut excess_bytes = [
+        sum(false).saturating_sub(limits.other_bytes),
+        sum(true).saturating_sub(limits.heir_bytes),
+    ];
+    let mut shed = Vec::new();
+    for (is_heir, bytes, name) in tails {
+        let excess_bytes = &mut excess_bytes[usize::from(is_heir)];
+        if *excess_bytes > 0 || is_tight && shed.is_empty() {
+            *excess_bytes = excess_bytes.saturating_sub(bytes);
+            shed.push(name);
+        }
+    }
+    shed
 }
 
 impl Followed {
@@ -140,6 +176,8 @@ impl Followed {
             assignment.iter().for_each(|(it, _)| room.count(it, follower.is_ready()));
         }
         room.tail_bytes = room.tail_bytes.map(|bytes| bytes.saturating_sub(self.tail_bytes()));
+        let heirs = self.0.values().filter(|entry| entry.is_heir()).map(Entry::tail_bytes);
+        room.backlog_bytes = room.backlog_bytes.saturating_sub(heirs.sum());
     }
 
     /// The memory that all their tails take.
@@ -147,21 +185,10 @@ impl Followed {
         self.0.values().map(Entry::tail_bytes).sum()
     }
 
-    /// Drops the followers with the largest tails until the rest fit `limit_bytes`, and `at_least` so
-    /// many. Heirs stay, since a move must be able to end.
-    pub(crate) fn shed_tails(&mut self, limit_bytes: u64, at_least: usize) {
-        let is_heir =
-            |entry: &Entry| entry.assignment.as_ref().is_some_and(|it| it.0.duty.is_heir());
-        let spare = self.0.iter().filter(|(_, entry)| !is_heir(entry));
-        let mut spare =
-            Vec::from_iter(spare.map(|(name, entry)| (entry.tail_bytes(), name.clone())));
-        spare.sort_unstable();
-        let mut held_bytes: u64 = spare.iter().map(|(bytes, _)| bytes).sum();
-        for (dropped, (bytes, name)) in spare.into_iter().rev().enumerate() {
-            if held_bytes <= limit_bytes && dropped >= at_least {
-                break;
-            }
-            held_bytes -= bytes;
+    /// Drops the followers that have [tails to shed](tails_to_shed).
+    pub(crate) fn shed_tails(&mut self, limits: TailLimits, is_tight: bool) {
+        let tails = self.0.iter().map(|(name, it)| (it.is_heir(), it.tail_bytes(), name.clone()));
+        for name in tails_to_shed(tails, limits, is_tight) {
             self.0.remove(&name);
             count_change("dropped");
         }
@@ -265,6 +292,18 @@ mod tests {
         let at = |seconds| Instant::after_boot(Duration::from_secs(seconds));
         assert_eq!(runs_out_at(at(5), at(0), at(0)), at(15));
         assert_eq!(runs_out_at(at(5), at(0), at(70)), at(80));
+    }
+
+    #[test]
+    fn heirs_tails_are_shed_too_if_they_do_not_fit_or_nothing_else_is_left_to_shed() {
+        let limits = TailLimits { heir_bytes: 100, other_bytes: 50 };
+        let shed = |tails: &[(bool, u64, char)], is_tight| {
+            String::from_iter(tails_to_shed(tails.iter().copied(), limits, is_tight))
+        };
+        let tails = [(true, 0, 'a'), (true, 30, 'b'), (true, 70, 'c'), (false, 10, 'd')];
+        assert_eq!([shed(&tails, false), shed(&tails, true)], ["", "d"]);
+        assert_eq!([shed(&tails[..3], true), shed(&tails[..1], true)], ["c", ""]);
+        assert_eq!(shed(&[(true, 60, 'a'), (true, 70, 'b'), (false, 51, 'c')], false), "cb");
     }
 
     #[test]

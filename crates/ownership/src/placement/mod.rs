@@ -24,7 +24,7 @@ pub(crate) use self::decide::{
     Action, Condition, Facts, Node, Peer, Rank, Recency, Standing, decide,
 };
 pub(crate) use self::entrances::Entrances;
-pub(crate) use self::followed::Followed;
+pub(crate) use self::followed::{Followed, TailLimits};
 pub(crate) use self::messages::{Assignment, Duty, NodeLoad, Orders, Reports, Usage, density};
 pub use self::messages::{BUSY_SEARCH_DELAY, ReplicaSet};
 pub(crate) use self::plan::Plan;

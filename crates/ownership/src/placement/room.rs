@@ -112,7 +112,7 @@ pub(crate) struct Room {
     pub caches: Caches,
     /// The memory for followers' tails. `None` while the node's memory is tight.
     pub tail_bytes: Option<u64>,
-    /// The memory for all the node's backlogs.
+    /// What is left of the memory for the node's backlogs, which heirs' tails are about to be.
     pub backlog_bytes: u64,
     /// With the work that the followers which are not ready yet will bring.
     pub load: NodeLoad,
@@ -138,16 +138,20 @@ impl Room {
             return Err(Lack::Cores);
         }
         let tail_bytes = self.tail_bytes.and_then(|bytes| bytes.checked_sub(offer.tail_bytes));
-        // An heir's tail is about to be a backlog, which has a pool of its own.
+        let backlog_bytes = self.tail_bytes.and(self.backlog_bytes.checked_sub(offer.tail_bytes));
+        // An owner that finds no heir releases its namespace, and the claim that follows waits for memory.
         let lacks_memory = match offer.duty {
             Duty::Load | Duty::Standby => tail_bytes.is_none(),
-            Duty::Heir => self.tail_bytes.is_none() || offer.tail_bytes > self.backlog_bytes,
-            Duty::LastResort => false,
+            Duty::Heir => backlog_bytes.is_none(),
+            Duty::LastResort => backlog_bytes.is_none() && offer.tail_bytes > 0,
         };
         if lacks_memory {
             return Err(Lack::Tail);
         }
         self.tail_bytes = self.tail_bytes.map(|_| tail_bytes.unwrap_or(0));
+        if offer.duty.is_heir() {
+            self.backlog_bytes -= offer.tail_bytes;
+        }
         self.count(offer, false);
         Ok(())
     }
@@ -266,6 +270,17 @@ pub(super) mod tests {
         assert_eq!(accepted(None), [false, false, true]);
         let mut small = Room { backlog_bytes: 9, ..room(0) };
         assert_eq!(small.take(&offer(Duty::Heir, 1, 0.0)), Err(Lack::Tail));
+    }
+
+    #[test]
+    fn heirs_are_accepted_only_while_all_their_tails_fit_the_memory_for_backlogs() {
+        let mut room = room(0);
+        let mut take = |(duty, tail_bytes)| {
+            room.take(&Assignment { tail_bytes, ..offer(duty, 1, 0.0) }).is_ok()
+        };
+        let (heir, last) = (Duty::Heir, Duty::LastResort);
+        let offers = [(heir, 150), (heir, 60), (last, 60), (last, 50), (last, 1), (last, 0)];
+        assert_eq!(offers.map(&mut take), [true, false, false, true, false, true]);
     }
 
     #[test]

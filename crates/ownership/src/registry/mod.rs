@@ -327,15 +327,18 @@ impl Registry {
         if held.len() >= self.places.all {
             return Err(unavailable("this node has too many namespaces open").into());
         }
-        // Nobody is charged for an open namespace. The controller is releasing some meanwhile.
-        if self.context.memory.is_short() {
-            return Err(unavailable("this node is short of memory").into());
+        // A prepared replica is in memory already, and needs no replay. Only its owner can have its tail indexed.
+        if !self.prepared.has(name) {
+            // Nobody is charged for an open namespace. The controller is releasing some meanwhile.
+            if self.context.memory.is_short() {
+                return Err(unavailable("this node is short of memory").into());
+            }
+            // The openings that have begun must end first.
+            let admitted = self.context.bucket.admit(Priority::Replay);
+            admitted
+                .inspect_err(|_| self.wanted.open_later(&self.context, name, intent))
+                .map_err(unreachable)?;
         }
-        // The openings that have begun must end first.
-        let admitted = self.context.bucket.admit(Priority::Replay);
-        admitted
-            .inspect_err(|_| self.wanted.open_later(&self.context, name, intent))
-            .map_err(unreachable)?;
         let (sender, receiver) = oneshot::channel();
         let (show, preview) = oneshot::channel();
         let (intent, preview) =

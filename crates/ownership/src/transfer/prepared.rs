@@ -102,6 +102,11 @@ impl<T> Prepared<T> {
         }
     }
 
+    /// Whether a replica is waiting for `name`.
+    pub fn has(&self, name: &Name) -> bool {
+        self.waiting.lock().contains_key(name)
+    }
+
     /// Looks at the replica that is waiting under `token`, and at its head.
     pub fn look_at<U>(&self, name: &Name, token: u64, look: impl Fn(&Head, &T) -> U) -> Option<U> {
         let all = self.waiting.lock();
