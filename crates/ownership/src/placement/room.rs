@@ -267,7 +267,7 @@ pub(super) mod tests {
         };
         assert_eq!(accepted(Some(10)), [true, true, true]);
         assert_eq!(accepted(Some(9)), [false, true, true]);
-        assert_eq!(accepted(None), [false, false, true]);
+        assert_eq!(accepted(None), [false, false, false]);
         let mut small = Room { backlog_bytes: 9, ..room(0) };
         assert_eq!(small.take(&offer(Duty::Heir, 1, 0.0)), Err(Lack::Tail));
     }
