@@ -38,6 +38,7 @@ mod import_whole;
 mod key_lifecycle;
 mod key_limits;
 mod large_rows;
+mod late_paths;
 mod location;
 mod monitoring;
 mod neighbours;

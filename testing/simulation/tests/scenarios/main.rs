@@ -37,6 +37,7 @@ mod keys;
 mod late_folds;
 mod late_owners;
 mod links;
+mod load_jobs;
 mod loads;
 mod lone_nodes;
 mod long_queries;

@@ -5,6 +5,7 @@
 
 mod generated;
 mod lasting;
+mod multiplied;
 mod ordinary;
 mod peers;
 mod site;
