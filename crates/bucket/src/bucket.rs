@@ -25,6 +25,8 @@ use crate::store::KEYS_PER_REQUEST;
 use crate::throttle::EVERYWHERE;
 use crate::{Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag, Trial};
 
+const RETRY_WHEN_FULL_AFTER: Duration = Duration::from_secs(5);
+
 /// A connection carries this in about 20 ms, which is small beside a round trip.
 pub const PART_BYTES: u64 = 2 << 20;
 /// A download has many parts in flight, so larger ones make it no slower, and halve its requests.
@@ -261,9 +263,12 @@ impl Bucket {
         Ok(Self { store: self.store.encrypting(key).ok_or_else(refusal)?, ..self.clone() })
     }
 
-    /// See [`Store::is_nearly_full`].
-    pub fn is_nearly_full(&self) -> bool {
-        self.store.is_nearly_full()
+    /// The refusal of new rows that would take so many `bytes`, if the store has no [room](Store::spare_bytes) for them.
+    pub fn check_room(&self, bytes: u64) -> Result<(), Error> {
+        (self.store.spare_bytes() > bytes).then_some(()).ok_or_else(|| Error::Overloaded {
+            reason: "the server's drive is nearly full: make room, or delete a namespace".into(),
+            retry_after: RETRY_WHEN_FULL_AFTER,
+        })
     }
 
     /// See [`Store::location`].

@@ -146,9 +146,9 @@ pub trait Store: Send + Sync + 'static {
     fn keys_per_deletion(&self) -> usize {
         KEYS_PER_REQUEST
     }
-    /// Whether the room that is left should go to deletions and upkeep, and not to new rows.
-    fn is_nearly_full(&self) -> bool {
-        false
+    /// The room for new rows. Whatever else is left should go to deletions and upkeep.
+    fn spare_bytes(&self) -> u64 {
+        u64::MAX
     }
     /// Whether [`copy`](Self::copy) passes the bytes through this process, a part at a time.
     fn relays_copies(&self) -> bool {

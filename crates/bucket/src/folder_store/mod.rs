@@ -9,16 +9,17 @@
 
 mod layout;
 mod room;
+mod turns;
+mod twins;
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -27,6 +28,8 @@ use tempfile::NamedTempFile;
 
 use self::layout::Layout;
 use self::room::Room;
+use self::turns::Target;
+use self::twins::{Twins, link_partial};
 use crate::{Listed, Object, Precondition, Store, StoreError, Tag};
 
 const PARTIAL_SUFFIX: &str = ".partial";
@@ -38,10 +41,6 @@ const SYNCED_MODE: u32 = 0o600;
 /// Each may cost a sync, and they share one time limit.
 const KEYS_PER_DELETION: usize = 64;
 
-/// A folder is locked only for a moment, unless its holder is paused.
-const MAX_LOCK_TRIES: usize = 2000;
-const LOCK_PAUSE: Duration = Duration::from_millis(1);
-
 /// Whether `key` is what is left of a PUT to a folder that did not finish.
 pub fn is_partial_file(key: &str) -> bool {
     key.ends_with(PARTIAL_SUFFIX)
@@ -52,13 +51,19 @@ pub struct FolderStore {
     root: Arc<Path>,
     layout: Layout,
     has_existed: Arc<AtomicBool>,
+    twins: Arc<Twins>,
 }
 
 impl FolderStore {
     /// The archive in `folder`.
     pub fn new(folder: &Path) -> io::Result<Self> {
         let root = PathBuf::from_iter(std::path::absolute(folder)?.components()).into();
-        Ok(Self { root, layout: Layout::Archive, has_existed: Arc::default() })
+        Ok(Self {
+            root,
+            layout: Layout::Archive,
+            has_existed: Arc::default(),
+            twins: Arc::default(),
+        })
     }
 
     /// The store of a running cluster, whose processes may all use it at once.
@@ -136,29 +141,6 @@ fn read(path: &Path, range: Option<Range<u64>>) -> io::Result<Option<Object>> {
     Ok(Some(Object { body: body.into(), tag }))
 }
 
-/// Writers and removers of the file at `path` take turns, by locks that end with the result or its process.
-fn take_turn(folder: &Path, path: &Path) -> io::Result<(File, Option<File>)> {
-    let turn = lock(File::open(folder)?, folder)?;
-    // NFS shows other machines only the lock of a file, which must be open for writing.
-    match File::options().write(true).open(path) {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
-            Ok((turn, None))
-        }
-        file => Ok((turn, Some(lock(file?, path)?))),
-    }
-}
-
-fn lock(turn: File, path: &Path) -> io::Result<File> {
-    for _ in 0..MAX_LOCK_TRIES {
-        match turn.try_lock() {
-            Ok(()) => return Ok(turn),
-            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
-            Err(TryLockError::Error(error)) => return Err(error),
-        }
-    }
-    Err(io::Error::other(format!("another process has locked {}", path.display())))
-}
-
 fn sync(folder: &Path) -> io::Result<()> {
     #[cfg(test)]
     tests::SYNCED.lock().insert(folder.into());
@@ -210,14 +192,13 @@ fn create_folders(folder: &Path, existing: Option<&Path>) -> io::Result<()> {
     })
 }
 
-/// `None` if the precondition is false.
+/// `None` if the precondition is false. With a `twin` that holds the same `body`, it takes no room.
 fn write(
-    (root, has_existed): (&Path, bool),
-    path: &Path,
-    body: &[u8],
+    (target, has_existed): (&Target, bool),
+    (body, twin): (&[u8], Option<&Path>),
     when: &Precondition,
 ) -> io::Result<Option<Tag>> {
-    let folder = path.parent().unwrap_or(root);
+    let (&Target { root, path, .. }, folder) = (target, target.folder());
     let holds = || {
         io::Result::Ok(*when == Precondition::None || when.holds_for(read(path, None)?.as_ref()))
     };
@@ -228,37 +209,32 @@ fn write(
         return refuse();
     }
     create_folders(folder, has_existed.then_some(root))?;
-    let mut partial = create_partial(folder)?;
-    partial.write_all(body)?;
+    let partial = match twin {
+        Some(twin) => link_partial(folder, twin, body)?,
+        None => create_partial(folder).and_then(|mut it| it.write_all(body).map(|()| it))?,
+    };
     partial.as_file().sync_all()?;
     // Another PUT may have created any of these, and not have synced it. They come first, so that no
     // file is ever seen in a folder that is not durable.
     if !matches!(when, Precondition::Matches(_)) {
         folder.ancestors().skip(1).try_for_each(sync_if_allowed)?;
     }
-    let turn = take_turn(folder, path)?;
-    if !holds()? {
-        drop(turn);
-        return refuse();
-    }
-    let file = partial.persist(path)?;
+    let Some(file) = target.replace(partial, when, holds)? else { return refuse() };
     file.unlock()?;
-    drop(turn);
     sync(folder)?;
     // Where a file system has no modes, readers merely go on syncing.
     let _ = file.set_permissions(Permissions::from_mode(SYNCED_MODE));
     Ok(Some(tag_of(body)))
 }
 
-fn remove(root: &Path, paths: Vec<PathBuf>) -> io::Result<()> {
+fn remove(layout: Layout, root: &Path, paths: Vec<PathBuf>) -> io::Result<()> {
     let mut changed = BTreeSet::new();
     for path in paths {
         let folders = path.ancestors().skip(1).take_while(|folder| folder.starts_with(root));
-        let _turn = unless_absent(take_turn(path.parent().unwrap_or(root), &path))?;
-        unless_absent(fs::remove_file(&path))?;
         changed.extend(folders.clone().map(Path::to_owned));
         // A folder is named after a namespace, so it goes with its last file.
-        let _ = folders.filter(|folder| *folder != root).try_for_each(fs::remove_dir);
+        let tidy = || drop(folders.filter(|folder| *folder != root).try_for_each(fs::remove_dir));
+        Target { layout, root, path: &path }.remove(tidy)?;
     }
     changed.iter().try_for_each(|folder| unless_absent(sync(folder)).map(drop))
 }
@@ -322,8 +298,8 @@ impl Store for FolderStore {
         KEYS_PER_DELETION
     }
 
-    fn is_nearly_full(&self) -> bool {
-        Room::around(&self.root).is_in_reserve()
+    fn spare_bytes(&self) -> u64 {
+        Room::around(&self.root).spare_bytes()
     }
 
     async fn get(
@@ -331,25 +307,39 @@ impl Store for FolderStore {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, StoreError> {
-        let path = self.path(key);
-        self.run(move |_| read(&path, range)).await
+        let (path, twins, is_whole) = (self.path(key), self.twins.clone(), range.is_none());
+        let found = self.run(move |_| {
+            let found = read(&path, range)?;
+            found.iter().filter(|_| is_whole).for_each(|it| twins.note(it, &path));
+            Ok(found)
+        });
+        found.await
     }
 
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {
-        let (path, keeps_room) = (self.path(key), self.layout == Layout::Cluster);
-        let has_existed = self.has_existed.clone();
+        let (path, layout) = (self.path(key), self.layout);
+        let (has_existed, twins) = (self.has_existed.clone(), self.twins.clone());
         let written = self.run(move |root| {
-            if keeps_room {
-                Room::around(root).check(body.len() as u64)?;
+            let target = (&Target { layout, root, path: &path }, has_existed.load(Relaxed));
+            if layout == Layout::Archive {
+                return write(target, (&body, None), &when);
             }
-            write((root, has_existed.load(Relaxed)), &path, &body, &when)
+            let room = Room::around(root).check(body.len() as u64);
+            let written = match room.and_then(|()| write(target, (&body, None), &when)) {
+                Err(error) if error.kind() == ErrorKind::StorageFull => {
+                    let twin = twins.find(&tag_of(&body)).ok_or(error)?;
+                    write(target, (&body, Some(&twin)), &when)?
+                }
+                written => written?,
+            };
+            Ok(written.inspect(|tag| twins.note(&Object { body, tag: tag.clone() }, &path)))
         });
         written.await?.ok_or(StoreError::Refused)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let paths = keys.iter().map(|key| self.path(key)).collect();
-        self.run(move |root| remove(root, paths)).await
+        let (paths, layout) = (keys.iter().map(|key| self.path(key)).collect(), self.layout);
+        self.run(move |root| remove(layout, root, paths)).await
     }
 
     async fn list(

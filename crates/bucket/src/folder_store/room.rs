@@ -9,11 +9,16 @@ const RESERVE_ONE_IN: u64 = 20;
 const MAX_RESERVE_BYTES: u64 = 512 << 20;
 /// Of the reserve, one part in so many is for small objects alone: the roster, heads, floors and seals.
 const LAST_ONE_IN: u64 = 2;
-const SMALL_OBJECT_BYTES: u64 = 64 << 10;
+pub(super) const SMALL_OBJECT_BYTES: u64 = 64 << 10;
+/// The reserve of inodes is the same part, within these bounds. Each namespace that has just been written goes on to
+/// make a few files, so a tiny drive keeps up to half.
+const MIN_RESERVE_INODES: u64 = 8 << 10;
+const MAX_RESERVE_INODES: u64 = 128 << 10;
 
 pub(super) struct Room {
     free_bytes: u64,
     reserve_bytes: u64,
+    lacks_inodes: bool,
 }
 
 impl Room {
@@ -24,13 +29,15 @@ impl Room {
                 free_bytes: drive.f_bavail.saturating_mul(drive.f_frsize),
                 reserve_bytes: (drive.f_blocks.saturating_mul(drive.f_frsize) / RESERVE_ONE_IN)
                     .min(MAX_RESERVE_BYTES),
+                lacks_inodes: drive.f_favail < reserve_inodes(drive.f_files),
             },
-            _ => Self { free_bytes: u64::MAX, reserve_bytes: 0 },
+            _ => Self { free_bytes: u64::MAX, reserve_bytes: 0, lacks_inodes: false },
         }
     }
 
-    pub(super) fn is_in_reserve(&self) -> bool {
-        self.free_bytes < self.reserve_bytes
+    /// What is free beside the reserve.
+    pub(super) fn spare_bytes(&self) -> u64 {
+        if self.lacks_inodes { 0 } else { self.free_bytes.saturating_sub(self.reserve_bytes) }
     }
 
     /// Fails as a full drive would, unless an object of so many bytes may be stored.
@@ -41,4 +48,9 @@ impl Room {
         }
         Ok(())
     }
+}
+
+/// None on a file system that has no fixed number of them, and so reports 0.
+fn reserve_inodes(inodes: u64) -> u64 {
+    (inodes / RESERVE_ONE_IN).clamp(MIN_RESERVE_INODES, MAX_RESERVE_INODES).min(inodes / 2)
 }

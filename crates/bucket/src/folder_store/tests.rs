@@ -123,8 +123,69 @@ fn a_write_that_is_under_way_as_the_folder_is_moved_does_not_make_it_again() {
     let folder = tempfile::tempdir().unwrap();
     let root = folder.path().join("moved/store");
     let put = |key, has_existed| {
-        super::write((&root, has_existed), &root.join(key), b"rows", &Precondition::None).is_ok()
+        let target = Target { layout: Layout::Archive, root: &root, path: &root.join(key) };
+        super::write((&target, has_existed), (b"rows", None), &Precondition::None).is_ok()
     };
     assert!(!put("a/b/c", true) && !put("c", true) && !folder.path().join("moved").exists());
     assert!(put("a/b/c", false) && put("d/e/f", true));
+}
+
+/// It has tested its precondition, and has all the locks that a writer takes.
+#[tokio::test]
+async fn a_paused_writer_holds_up_nobody_and_overwrites_nothing_when_it_wakes() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = FolderStore::for_cluster(folder.path()).unwrap();
+    let old =
+        Precondition::Matches(files.put("a", "old".into(), Precondition::Absent).await.unwrap());
+    let (root, when) = (files.root.clone(), old.clone());
+    let ((pause, paused), (wake, woken)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
+    let sleeper = std::thread::spawn(move || {
+        let holds = || Ok(pause.send(()).is_ok() && woken.recv() == Ok(()));
+        let target = Target { layout: Layout::Cluster, root: &root, path: &root.join("a") };
+        target.replace(create_partial(&root)?, &when, holds)
+    });
+    paused.recv().unwrap();
+    files.put("b", "other".into(), Precondition::Absent).await.unwrap();
+    files.delete(&["b".into()]).await.unwrap();
+    files.put("a", "new".into(), old).await.unwrap();
+    wake.send(()).unwrap();
+    assert!(sleeper.join().unwrap().is_err());
+    assert_eq!(files.get("a", None).await.unwrap().unwrap().body, "new");
+    assert_eq!(files.list("", None, 9).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_cluster_waits_for_an_earlier_build_that_has_locked_the_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let (files, earlier) =
+        (FolderStore::for_cluster(folder.path()).unwrap(), File::open(&folder).unwrap());
+    earlier.lock().unwrap();
+    assert!(files.put("a", "rows".into(), Precondition::Absent).await.is_err());
+}
+
+#[tokio::test]
+async fn of_a_clusters_writers_that_create_or_swap_at_once_only_one_succeeds() {
+    let folder = tempfile::tempdir().unwrap();
+    let (files, mut when) =
+        (FolderStore::for_cluster(folder.path()).unwrap(), Precondition::Absent);
+    for round in 0..50 {
+        let put = |writer| files.put("a/b", format!("{round} {writer}").into(), when.clone());
+        let tags =
+            Vec::from_iter(futures::future::join_all((0..8).map(put)).await.into_iter().flatten());
+        let stored = files.get("a/b", None).await.unwrap().unwrap().tag;
+        assert!(tags.len() <= 1 && tags.iter().all(|tag| *tag == stored), "{tags:?}");
+        when = Precondition::Matches(stored);
+    }
+}
+
+#[test]
+fn a_second_copy_is_a_link_only_to_a_file_that_has_the_same_bytes() {
+    use std::os::unix::fs::MetadataExt;
+    let folder = tempfile::tempdir().unwrap();
+    let (root, first) = (folder.path(), folder.path().join("first"));
+    fs::write(&first, "rows").unwrap();
+    let target = Target { layout: Layout::Cluster, root, path: &root.join("second") };
+    let put = |body| super::write((&target, true), (body, Some(&first)), &Precondition::Absent);
+    assert!(put(b"others").is_err() && put(b"rows").unwrap().is_some());
+    assert_eq!(fs::metadata(target.path).unwrap().nlink(), 2);
 }

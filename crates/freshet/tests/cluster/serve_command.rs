@@ -26,9 +26,14 @@ fn command(folder: &Path, arguments: &str) -> Command {
 
 /// The same on a new drive of 40 MiB at `drive`, which only it can see.
 fn command_on_small_drive(folder: &Path, arguments: &str) -> Command {
-    let script = r#"mkdir drive && mount -t tmpfs -o size=40m small drive && exec "$0" "$@""#;
+    command_on_drive(folder, "size=40m", arguments)
+}
+
+fn command_on_drive(folder: &Path, options: &str, arguments: &str) -> Command {
+    let script =
+        format!(r#"mkdir drive && mount -t tmpfs -o {options} small drive && exec "$0" "$@""#);
     let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--mount", "sh", "-c", script, BINARY]);
+    command.args(["--map-root-user", "--mount", "sh", "-c", &script, BINARY]);
     with_arguments(command, folder, arguments)
 }
 
@@ -193,6 +198,52 @@ async fn a_drive_that_rows_have_filled_still_takes_deletions() {
     assert_eq!(server.ids("kept").await, [1]);
     server.client.delete("large").await.unwrap().ok().unwrap();
     assert_eq!(server.client.metadata("large").await.unwrap().status, 404);
+}
+
+async fn serve_on_drive(folder: &Path, options: &str) -> Running {
+    let key_file = folder.join("key");
+    std::fs::write(&key_file, "a-key-that-is-long-enough-to-be-accepted").unwrap();
+    let mut command = command_on_drive(folder, options, "serve --data drive/data");
+    command.env("FRESHET_ADMIN_KEY", std::fs::read_to_string(&key_file).unwrap());
+    start(&mut command, "ready at ", &key_file).await
+}
+
+#[tokio::test]
+#[ignore = "needs `unshare`, and the right to use it"]
+async fn a_write_that_would_fit_the_drive_only_once_is_refused_and_locks_nothing() {
+    let folder = Folder::new();
+    let server = serve_on_drive(folder.0.path(), "size=40m").await;
+    server.write("cases", 1).await;
+    let noise = || hex::encode(Vec::from_iter((0..500_000).map(|_| rand::random::<u8>())));
+    let rows = Vec::from_iter((2..27).map(|id| json!({"id": id, "noise": noise()})));
+    let schema = json!({"noise": {"type": "string", "filterable": false}});
+    let batch = json!({"schema": schema, "upsert_rows": rows});
+    let refusal = server.client.write("cases", &batch).await.unwrap();
+    assert_eq!(refusal.status, 429, "{refusal:?}");
+    assert_eq!(server.ids("cases").await, [1]);
+    server.client.delete("cases").await.unwrap().ok().unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs `unshare`, and the right to use it"]
+async fn a_drive_whose_inodes_small_namespaces_have_used_still_takes_deletions() {
+    let folder = Folder::new();
+    let server = serve_on_drive(folder.0.path(), "size=40m,nr_inodes=2048").await;
+    let fill = async |writer: u64| {
+        for number in (writer..).step_by(8) {
+            let (name, batch) = (format!("matter-{number}"), json!({"upsert_rows": [{"id": 1}]}));
+            let reply = server.client.write(&name, &batch).await.unwrap();
+            if reply.status != 200 {
+                return reply;
+            }
+        }
+        unreachable!()
+    };
+    for refusal in join_all((0..8).map(fill)).await {
+        assert_eq!(refusal.status, 429, "{refusal:?}");
+    }
+    server.client.delete("matter-0").await.unwrap().ok().unwrap();
+    assert_eq!(server.ids("matter-1").await, [1]);
 }
 
 #[tokio::test]

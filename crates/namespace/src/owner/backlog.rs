@@ -11,6 +11,7 @@ use freshet_governor::{Governor, Pool, Reservation, Tenant};
 use freshet_host::Instant;
 use freshet_model::Error;
 
+use crate::context::Context;
 use crate::failure::no_longer_owner;
 use crate::settings::{RESIDENT_PER_BACKLOG_BYTE, Settings};
 use crate::state::TailEntry;
@@ -171,6 +172,13 @@ impl Backlog {
             retry_after: wait.clamp(MIN_RETRY_AFTER, MAX_RETRY_AFTER),
         }
     }
+}
+
+/// Refuses a batch of so many `bytes`, which is in its backlog already, unless the store has room for its entry's two
+/// copies and its segment. The node's other backlogs may be yet to be stored twice too.
+pub(crate) fn check_drive(context: &Context, bytes: u64) -> Result<(), Error> {
+    let backlog_bytes = context.memory.held_bytes(Pool::Backlogs) / RESIDENT_PER_BACKLOG_BYTE;
+    context.bucket.check_room(2 * backlog_bytes + bytes)
 }
 
 pub(crate) fn too_large(bytes: u64, limit_bytes: u64) -> Error {

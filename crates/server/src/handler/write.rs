@@ -30,7 +30,6 @@ use crate::{identity, listing};
 const VALUE_BYTES: usize = 12;
 /// For a held body. The router then tries again, by when a silent holder may have been evicted.
 const TIME_TO_COLLECT: Duration = Duration::from_secs(15);
-const RETRY_WHEN_FULL_AFTER: Duration = Duration::from_secs(5);
 
 impl Owner {
     pub(super) async fn write(&self, work: &Work<'_>, facts: &mut Facts) -> Result<Reply, Failure> {
@@ -262,10 +261,7 @@ impl Owner {
 
     /// The refusal of anything that adds rows, if the store has no room.
     pub(super) fn check_drive(&self) -> Option<Error> {
-        self.namespaces.context().bucket.is_nearly_full().then(|| Error::Overloaded {
-            reason: "the server's drive is nearly full: make room, or delete a namespace".into(),
-            retry_after: RETRY_WHEN_FULL_AFTER,
-        })
+        self.namespaces.context().bucket.check_room(0).err()
     }
 
     /// As [`Self::check_quotas`], for a request that may add to its namespace, or would create it.

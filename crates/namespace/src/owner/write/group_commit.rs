@@ -24,6 +24,7 @@ use super::queue::{Content, MAX_WAITING_BATCHES, Queue, Reply, Submission, Targe
 use super::resolve::{Resolution, Resolved};
 use super::sequencer::{Candidate, Sequencer};
 use crate::failure::no_longer_owner;
+use crate::owner::backlog::check_drive;
 use crate::owner::collect::Collector;
 use crate::owner::saved_receipts::{Salvage, load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
@@ -414,7 +415,9 @@ impl GroupCommit {
     /// Nothing waits here, so the client is still there when its batch gets its place.
     fn admit(&mut self, candidate: Candidate, submission: &Submission, reply: &Reply) -> Answer {
         let (tenure, context) = (&self.tenure, &self.tenure.context);
+        let added_bytes = candidate.resolved.added_bytes();
         let confirm = || {
+            added_bytes.map_or(Ok(()), |bytes| check_drive(context, bytes))?;
             context.cluster.last_pause().check_change_held_since(submission.arrived)?;
             let is_awaited = !reply.is_closed() && submission.ticket.take();
             is_awaited.then_some(()).ok_or_else(|| unavailable("the write was held for too long"))

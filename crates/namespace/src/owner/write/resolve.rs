@@ -45,6 +45,13 @@ pub(super) struct Resolved {
     pub outcome: WriteOutcome,
 }
 
+impl Resolved {
+    /// Its size, unless it only deletes.
+    pub fn added_bytes(&self) -> Option<u64> {
+        self.writes.values().any(Option::is_some).then_some(self.outcome.logical_bytes)
+    }
+}
+
 /// Whether the batch's effect depends on the stored documents.
 pub(super) fn reads_documents(batch: &Batch) -> bool {
     batch.delete_by_filter.is_some()
