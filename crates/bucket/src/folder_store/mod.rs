@@ -7,6 +7,7 @@
 //! Nor does a read, which could otherwise show what a loss of power then undoes.
 #![allow(clippy::disallowed_methods, reason = "real files are never used under simulation")]
 
+mod ballast;
 mod layout;
 mod room;
 mod turns;
@@ -26,8 +27,9 @@ use bytes::Bytes;
 use md5::{Digest, Md5};
 use tempfile::NamedTempFile;
 
+use self::ballast::Ballast;
 use self::layout::Layout;
-use self::room::Room;
+use self::room::{Room, SMALL_OBJECT_BYTES};
 use self::turns::Target;
 use self::twins::{Twins, link_partial};
 use crate::{Listed, Object, Precondition, Store, StoreError, Tag};
@@ -51,7 +53,40 @@ pub struct FolderStore {
     root: Arc<Path>,
     layout: Layout,
     has_existed: Arc<AtomicBool>,
-    twins: Arc<Twins>,
+    last_resorts: Arc<LastResorts>,
+}
+
+/// What a cluster falls back on when its drive is full.
+#[derive(Default)]
+struct LastResorts {
+    twins: Twins,
+    ballast: Ballast,
+}
+
+impl LastResorts {
+    /// As [`write()`], but it keeps the drive's reserve.
+    fn write(
+        &self,
+        place: (&Target, bool),
+        body: Bytes,
+        when: &Precondition,
+    ) -> io::Result<Option<Tag>> {
+        let (&Target { root, path, .. }, bytes) = (place.0, body.len() as u64);
+        let room = Room::around(root);
+        let written = match room.check(bytes).and_then(|()| write(place, (&body, None), when)) {
+            Err(error) if error.kind() != ErrorKind::StorageFull => return Err(error),
+            Err(_) if bytes <= SMALL_OBJECT_BYTES && self.ballast.shed(root) => {
+                write(place, (&body, None), when)?
+            }
+            Err(error) => {
+                let twin = self.twins.find(&tag_of(&body)).ok_or(error)?;
+                write(place, (&body, Some(&twin)), when)?
+            }
+            Ok(written) => written,
+        };
+        self.ballast.tend(root, &room);
+        Ok(written.inspect(|tag| self.twins.note(&Object { body, tag: tag.clone() }, path)))
+    }
 }
 
 impl FolderStore {
@@ -62,7 +97,7 @@ impl FolderStore {
             root,
             layout: Layout::Archive,
             has_existed: Arc::default(),
-            twins: Arc::default(),
+            last_resorts: Arc::default(),
         })
     }
 
@@ -307,10 +342,11 @@ impl Store for FolderStore {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, StoreError> {
-        let (path, twins, is_whole) = (self.path(key), self.twins.clone(), range.is_none());
+        let (path, resorts, is_whole) =
+            (self.path(key), self.last_resorts.clone(), range.is_none());
         let found = self.run(move |_| {
             let found = read(&path, range)?;
-            found.iter().filter(|_| is_whole).for_each(|it| twins.note(it, &path));
+            found.iter().filter(|_| is_whole).for_each(|it| resorts.twins.note(it, &path));
             Ok(found)
         });
         found.await
@@ -318,21 +354,13 @@ impl Store for FolderStore {
 
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {
         let (path, layout) = (self.path(key), self.layout);
-        let (has_existed, twins) = (self.has_existed.clone(), self.twins.clone());
+        let (has_existed, resorts) = (self.has_existed.clone(), self.last_resorts.clone());
         let written = self.run(move |root| {
             let target = (&Target { layout, root, path: &path }, has_existed.load(Relaxed));
-            if layout == Layout::Archive {
-                return write(target, (&body, None), &when);
+            match layout {
+                Layout::Archive => write(target, (&body, None), &when),
+                Layout::Cluster => resorts.write(target, body, &when),
             }
-            let room = Room::around(root).check(body.len() as u64);
-            let written = match room.and_then(|()| write(target, (&body, None), &when)) {
-                Err(error) if error.kind() == ErrorKind::StorageFull => {
-                    let twin = twins.find(&tag_of(&body)).ok_or(error)?;
-                    write(target, (&body, Some(&twin)), &when)?
-                }
-                written => written?,
-            };
-            Ok(written.inspect(|tag| twins.note(&Object { body, tag: tag.clone() }, &path)))
         });
         written.await?.ok_or(StoreError::Refused)
     }

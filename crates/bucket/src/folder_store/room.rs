@@ -35,6 +35,10 @@ impl Room {
         }
     }
 
+    pub(super) fn reserve_bytes(&self) -> u64 {
+        self.reserve_bytes
+    }
+
     /// What is free beside the reserve.
     pub(super) fn spare_bytes(&self) -> u64 {
         if self.lacks_inodes { 0 } else { self.free_bytes.saturating_sub(self.reserve_bytes) }

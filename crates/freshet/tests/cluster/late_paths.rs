@@ -32,7 +32,7 @@ fn queries() -> Vec<Value> {
         json!({"top_k": 7, "rank_by": ["vector", "kNN", [50, 1]], "filters": filter}),
         json!({"top_k": 40, "rank_by": ["meta.court", "desc"], "include_attributes": shown}),
         json!({"top_k": 40, "rank_by": [["weight", "asc"], ["meta.page", "desc"]]}),
-        json!({"top_k": 40, "rank_by": ["Attribute", "meta.page"]}),
+        json!({"top_k": 40, "rank_by": ["Max", [0, ["Attribute", "meta.page"]]]}),
         json!({"aggregate_by": totals}),
         json!({"aggregate_by": totals, "group_by": ["meta.court", {"mark": ["ForEachUnique", "meta.marks"]}]}),
     ]

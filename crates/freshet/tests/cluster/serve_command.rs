@@ -215,7 +215,8 @@ async fn a_write_that_would_fit_the_drive_only_once_is_refused_and_locks_nothing
     let server = serve_on_drive(folder.0.path(), "size=40m").await;
     server.write("cases", 1).await;
     let noise = || hex::encode(Vec::from_iter((0..500_000).map(|_| rand::random::<u8>())));
-    let rows = Vec::from_iter((2..27).map(|id| json!({"id": id, "noise": noise()})));
+    let rows =
+        Vec::from_iter((2..27).map(|id| json!({"id": id, "vector": [id, 0], "noise": noise()})));
     let schema = json!({"noise": {"type": "string", "filterable": false}});
     let batch = json!({"schema": schema, "upsert_rows": rows});
     let refusal = server.client.write("cases", &batch).await.unwrap();
@@ -244,6 +245,25 @@ async fn a_drive_whose_inodes_small_namespaces_have_used_still_takes_deletions()
     }
     server.client.delete("matter-0").await.unwrap().ok().unwrap();
     assert_eq!(server.ids("matter-1").await, [1]);
+}
+
+#[tokio::test]
+#[ignore = "needs `unshare`, and the right to use it"]
+async fn a_drive_that_another_program_has_filled_still_takes_deletions() {
+    let folder = Folder::new();
+    let server = serve_on_drive(folder.0.path(), "size=40m").await;
+    for (namespace, id) in [("kept", 1), ("kept", 2), ("gone", 1)] {
+        server.write(namespace, id).await;
+    }
+    // Only the server's own view of the file system has the drive.
+    let view = format!("/proc/{}/cwd/drive/other", server.child.id().unwrap());
+    let full = std::fs::write(view, vec![1; 40 << 20]).unwrap_err();
+    assert_eq!(full.kind(), std::io::ErrorKind::StorageFull);
+
+    assert_eq!(server.client.write("kept", &row(3)).await.unwrap().status, 429);
+    server.client.write("kept", &json!({"deletes": [2]})).await.unwrap().ok().unwrap();
+    server.client.delete("gone").await.unwrap().ok().unwrap();
+    assert_eq!(server.ids("kept").await, [1]);
 }
 
 #[tokio::test]
