@@ -415,13 +415,14 @@ impl GroupCommit {
     /// Nothing waits here, so the client is still there when its batch gets its place.
     fn admit(&mut self, candidate: Candidate, submission: &Submission, reply: &Reply) -> Answer {
         let (tenure, context) = (&self.tenure, &self.tenure.context);
-        let added_bytes = candidate.resolved.added_bytes();
         let confirm = || {
-            added_bytes.map_or(Ok(()), |bytes| check_drive(context, bytes))?;
             context.cluster.last_pause().check_change_held_since(submission.arrived)?;
             let is_awaited = !reply.is_closed() && submission.ticket.take();
             is_awaited.then_some(()).ok_or_else(|| unavailable("the write was held for too long"))
         };
+        let added_bytes = candidate.resolved.added_bytes();
+        let confirm =
+            || added_bytes.map_or(Ok(()), |it| check_drive(context, it)).and_then(|()| confirm());
         // A receipt that lists ids may be larger than the whole pool, so it is reserved before it exists.
         let id_bytes = listed_id_bytes(&candidate.resolved.outcome) as u64;
         if id_bytes > 0 && matches!(candidate.identity, Identity::Keyed { .. }) {
