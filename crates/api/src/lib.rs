@@ -63,7 +63,7 @@ pub use reply::{
 };
 pub use reply_size::is_brief_reply;
 pub use rerank::Reranking;
-pub use schema::{UNKNOWN_TYPE, summarise as summarise_schema};
+pub use schema::{UNKNOWN_TYPE, declaration as parse_declaration, summarise as summarise_schema};
 pub use status::{retry_after, status};
 pub use token::{
     Reach, TokenRequest, parse_token_request, render_token, with_filter, without_sizes,

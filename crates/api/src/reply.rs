@@ -254,7 +254,9 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
     if schema.unsettled {
         reply["awaits_first_upsert"] = true.into();
     }
-    if let Some(metric) = schema.metric().filter(|_| schema.live_vectors().next().is_none()) {
+    let has_multi_vector = schema.live_attributes().any(|(_, it)| it.metric().is_some());
+    let is_shown = has_multi_vector || schema.live_vectors().next().is_some();
+    if let Some(metric) = schema.metric().filter(|_| !is_shown) {
         reply["distance_metric"] = metric.name().into();
     }
     if properties.read_only {

@@ -46,6 +46,7 @@ struct AttributeSchema<'a> {
     filterable: Option<bool>,
     ann: Option<&'a RawValue>,
     nullable: Option<bool>,
+    model: Option<String>,
     full_text_search: Option<&'a RawValue>,
     // These three let an attribute take such filters, which is no gain that could be measured. They
     // are off because no index answers a pattern in general, so it may read every row that the rest
@@ -84,7 +85,8 @@ pub fn declarations(Members(entries): SchemaBody<'_>) -> Result<Vec<Declaration>
     entries.into_iter().map(|(name, raw)| declaration(name, raw)).collect()
 }
 
-fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
+/// Reads one entry of a schema.
+pub fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
     let field = format!("schema.{}", excerpt(&name));
     let entry = match as_text(raw) {
         Some(text) => AttributeSchema { type_name: Some(text.into()), ..Default::default() },
@@ -126,6 +128,7 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
         nullable,
         metric,
         recall_target,
+        model: entry.model,
         full_text_search,
         glob,
         regex,
@@ -150,6 +153,7 @@ impl AttributeSchema<'_> {
         let Self { ann, full_text_search, embed, sparse_knn, .. } = self;
         type_name.is_some()
             || self.paths.is_some()
+            || self.model.is_some()
             || [filterable, nullable, regex, glob, fuzzy, &self.settled]
                 .iter()
                 .any(|it| it.is_some())
@@ -204,6 +208,10 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
         if vector.presence.is_some() {
             described["nullable"] = true.into();
         }
+        // Otherwise its text's `embed` says so.
+        if let Some(model) = vector.made_by().filter(|_| vector.model().is_none()) {
+            described["model"] = model.into();
+        }
         entries.insert(vector.name.clone(), described);
     }
     for (_, attribute) in schema.live_attributes().filter(|(_, it)| it.as_path().is_none()) {
@@ -215,9 +223,11 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
             Some(Packing::Sparse) if attribute.filterable => {
                 described["sparse_knn"] = json!({"distance_metric": DOT_PRODUCT});
             }
-            Some(Packing::Multi(stored)) => {
-                described["ann"] =
-                    json!({"late_interaction": true, "distance_metric": stored.metric.name()});
+            Some(Packing::Multi(_)) => {
+                described["ann"] = json!({"late_interaction": true});
+                if let Some(metric) = schema.metric() {
+                    described["ann"]["distance_metric"] = metric.name().into();
+                }
             }
             _ => {}
         }
@@ -247,7 +257,7 @@ pub fn summarise(schema: &Schema) -> Map<String, Value> {
     }
     let Some(metric) = schema.metric() else { return entries };
     let ann = || json!({"distance_metric": metric.name()});
-    if schema.vectors.is_empty() {
+    if schema.vectors.is_empty() && schema.unsettled {
         entries.insert(VECTOR.into(), json!({"type": UNKNOWN_TYPE, "ann": ann()}));
     }
     for (_, vector) in schema.live_vectors() {

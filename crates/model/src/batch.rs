@@ -9,6 +9,7 @@ use std::sync::Arc;
 use freshet_governor::spend;
 
 use crate::filter::comparing_nanos;
+use crate::request::Brought;
 use crate::{
     AttributeId, Document, Error, Field, Filter, Id, Operator, Scalar, Schema, Value, ValueTest,
     Vector, VectorId, Vectors,
@@ -41,6 +42,8 @@ pub struct Batch {
     pub patch_condition: Option<Condition>,
     /// Tested for each delete.
     pub delete_condition: Option<Condition>,
+    /// The vectors that its rows have brought, where a model would have made them.
+    pub brought: Brought,
     /// Whether the outcome lists ids as well as counting them.
     pub return_affected_ids: bool,
 }
@@ -76,6 +79,17 @@ pub struct Patch {
     pub edits: Vec<(AttributeId, ArrayEdit)>,
     /// Nullable vectors.
     pub vectors: Vec<(VectorId, Option<Vector>)>,
+    /// Those of them that a model has made of the row's own text.
+    pub made: Vec<(VectorId, MadeOf)>,
+}
+
+/// The text of which a model has made a patch's vector.
+#[derive(Clone, Debug, PartialEq)]
+pub enum MadeOf {
+    /// The one that the patch sets.
+    NewText,
+    /// The one that its writer has read in this attribute. A row that has another by now keeps its vector.
+    StoredText(AttributeId, Value),
 }
 
 impl Patch {
@@ -92,13 +106,20 @@ impl Patch {
         let dropped = VectorId::all().zip(&schema.vectors).filter(|(_, vector)| vector.dropped);
         dropped.for_each(|(id, _)| document.vectors.remove(id));
         for (id, vector) in &self.vectors {
-            document.set_vector(schema, *id, vector.clone());
+            match self.made_of(*id) {
+                Some(MadeOf::StoredText(text, read)) if document.get(*text) != Some(read) => {}
+                _ => document.set_vector(schema, *id, vector.clone()),
+            }
         }
         document
     }
 
+    fn made_of(&self, vector: VectorId) -> Option<&MadeOf> {
+        self.made.iter().find(|(id, _)| *id == vector).map(|(_, text)| text)
+    }
+
     /// A filter for every row that it changes. It also passes rows that it leaves as they are, if it
-    /// sets a vector, or both removes and adds one element.
+    /// sets a vector that is not that of its new text, or both removes and adds one element.
     pub fn may_change(&self, schema: &Schema) -> Filter {
         let not = |filter| Filter::Not(Box::new(filter));
         let set = self.attributes.iter().map(|(id, value)| {
@@ -118,10 +139,13 @@ impl Patch {
         });
         let vectors = schema.live_vectors().filter_map(|(id, attribute)| {
             let (_, vector) = self.vectors.iter().find(|(patched, _)| *patched == id)?;
-            Some(match attribute.presence.filter(|_| vector.is_none()) {
-                Some(presence) => not(Filter::IsNull(Field::Attribute(presence))),
-                None => Filter::And(Vec::new()),
-            })
+            let lacks_it = attribute.presence.map(|it| Filter::IsNull(Field::Attribute(it)));
+            match (vector, self.made_of(id)) {
+                // The text decides, since few models give the very same numbers twice.
+                (Some(_), Some(MadeOf::NewText)) => lacks_it,
+                (Some(_), _) => Some(Filter::And(Vec::new())),
+                (None, _) => lacks_it.map(not),
+            }
         });
         Filter::Or(set.chain(edited).chain(vectors).collect())
     }

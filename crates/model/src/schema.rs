@@ -207,6 +207,11 @@ impl Attribute {
     pub fn value_type(&self) -> ValueType {
         ValueType { element: self.element, array: self.array }
     }
+
+    /// Its copy of the [schema's](Schema::metric), if it is a multi-vector.
+    pub fn metric(&self) -> Option<Metric> {
+        if let Some(Packing::Multi(stored)) = self.packing { Some(stored.metric) } else { None }
+    }
 }
 
 /// How distance is measured.
@@ -259,7 +264,7 @@ pub struct VectorAttribute {
     /// Set if a model makes it from a text, for each row that does not bring its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub embedding: Option<Embedding>,
-    /// The model of an `embedding` that has ended. Rows may still hold its vectors, so no other may follow it.
+    /// The model of an `embedding` that has ended, here or where its rows were exported. See [`Self::made_by`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier_model: Option<String>,
     /// As [`Attribute::dropped`]. Its `presence` is dropped with it.
@@ -292,6 +297,11 @@ impl VectorAttribute {
     /// The model that makes it, if one does.
     pub fn model(&self) -> Option<&str> {
         self.embedding.as_ref().map(|it| it.model.as_str())
+    }
+
+    /// The model whose vectors its rows may hold, whether or not that still makes it. No other may fill it.
+    pub fn made_by(&self) -> Option<&str> {
+        self.model().or(self.earlier_model.as_deref())
     }
 
     /// Whether a model makes it from the attribute `text`.
@@ -360,9 +370,12 @@ pub struct Schema {
     /// Set while it is unsettled and the id has not been declared. `id` is then only a stand-in.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub untyped_id: bool,
-    /// While it is unsettled, the metric that a write has given. Until one has, its vectors have a stand-in.
+    /// The metric that a write has given, until a settled schema has a vector to hold it. See [`Self::metric`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub given_metric: Option<Metric>,
+    /// While it is unsettled: whether that is only an embedding's default, which a write may yet replace.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_metric_assumed: bool,
     /// Whether rows get a [`WRITTEN_AT`]. The first upsert under `format-8` sets it, and older rows have none.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stamps_rows: bool,
@@ -398,14 +411,20 @@ impl Schema {
             unsettled: false,
             untyped_id: false,
             given_metric: None,
+            is_metric_assumed: false,
             stamps_rows: false,
             unknown: Unknown::NONE,
         }
     }
 
-    /// How distance is measured, if that has been decided.
+    /// How distance is measured, if that has been decided: for vectors of every kind, even after all are dropped.
+    /// Each of them holds a copy, which in an unsettled schema with no metric is a stand-in.
     pub fn metric(&self) -> Option<Metric> {
-        if self.unsettled { self.given_metric } else { self.vectors.first().map(|it| it.metric) }
+        if self.unsettled {
+            return self.given_metric;
+        }
+        let of_vectors = self.vectors.first().map(|it| it.metric);
+        of_vectors.or_else(|| self.attributes.iter().find_map(Attribute::metric))
     }
 
     /// The attribute of that name, other than the id and the vectors.
@@ -459,7 +478,9 @@ impl Schema {
         self.stop_embedding(&self.attributes[usize::from(id.0)].name.clone());
         let attribute = &mut self.attributes[usize::from(id.0)];
         let nameless = Attribute::new("", attribute.value_type());
-        *attribute = Attribute { dropped: true, filterable: false, ..nameless };
+        // Nothing else may hold the namespace's metric.
+        let packing = attribute.packing.filter(|_| attribute.metric().is_some() && !self.unsettled);
+        *attribute = Attribute { dropped: true, filterable: false, packing, ..nameless };
     }
 
     /// Has no model make vectors of the attribute `text` any more.

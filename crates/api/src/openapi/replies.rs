@@ -152,6 +152,7 @@ fn schema() -> Value {
         ("paths", map(named("Type")), "Only for `json` that has some."),
         ("ann", either(&[boolean(), ann]), "Only for a vector or a multi-vector."),
         ("sparse_knn", super::requests::sparse_knn(), "Only when it is on."),
+        ("model", string(), "Only for a vector that a model has made, and no longer does."),
         ("nullable", boolean(), "Only when it is on."),
     ]))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_api::{ModelQuery, Write, parse_write};
 use freshet_model::request::EmbedTarget;
-use freshet_model::{Batch, Error, Name, Vector, Wanted};
+use freshet_model::{Batch, Document, Error, Metric, Name, Vector, VectorId, Wanted};
 use serde_json::json;
 
 use crate::fixture::{LIBRARY, Namespace, assert_refusals};
@@ -161,4 +161,111 @@ fn a_vector_takes_no_other_model_after_its_embedding_has_ended() {
         r#""body": {"type": "string", "embed": {"model": "m", "attribute": "vector"}}"#,
     );
     declared(declared(empty, r#""body": {"embed": null}"#), &again("other"));
+}
+
+const TOKENS: &str = r#""tokens": {"type": "[][2]f32"}"#;
+const EMBEDDED: &str = r#""text": {"type": "string", "embed": "m"}"#;
+
+fn written(namespace: Namespace, body: &str) -> Namespace {
+    let batch = bind(&namespace, body).expect("a valid write");
+    Namespace { schema: Some(batch.schema), documents: batch.upserts }
+}
+
+#[test]
+fn every_kind_of_vector_has_the_one_metric_whenever_that_was_given() {
+    const FIRST: &str = r#"{"distance_metric": "euclidean_squared", "upsert_rows": [{"id": 1}]}"#;
+    let late = r#""late": {"type": "[2]f32", "ann": true, "nullable": true}"#;
+    let drop_all = r#""tokens": {"drop": true}, "embed_text": {"drop": true}, "text": {"drop": true},
+        "late": {"drop": true}"#;
+    let check = |namespace: &Namespace| {
+        let schema = namespace.schema();
+        let copies = schema.attributes.iter().filter_map(|it| it.metric());
+        let mut copies = copies.chain(schema.vectors.iter().map(|it| it.metric));
+        assert_eq!(schema.metric(), Some(Metric::EuclideanSquared), "{schema:?}");
+        assert!(copies.all(|it| it == Metric::EuclideanSquared), "{schema:?}");
+        let cosine = r#"{"distance_metric": "cosine_distance", "upsert_rows": [{"id": 1}]}"#;
+        assert!(bind(namespace, cosine).is_err());
+    };
+    for kind in [TOKENS, EMBEDDED, late] {
+        let before_rows = written(declared(Namespace::default(), kind), FIRST);
+        let after_rows = declared(written(Namespace::default(), FIRST), kind);
+        for namespace in [before_rows, after_rows] {
+            check(&namespace);
+            let dropped = declared(namespace, drop_all);
+            check(&dropped);
+            for next in [TOKENS, EMBEDDED, late] {
+                check(&declared(dropped.clone(), next));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_namespace_that_never_had_a_vector_is_bound_by_no_metric() {
+    let plain =
+        Namespace::with(r#"{"distance_metric": "cosine_distance", "upsert_rows": [{"id": 1}]}"#);
+    let body = format!(r#"{{"distance_metric": "euclidean_squared", "schema": {{{TOKENS}}}}}"#);
+    assert_eq!(written(plain, &body).schema().metric(), Some(Metric::EuclideanSquared));
+}
+
+#[test]
+fn a_schema_that_is_shown_and_declared_elsewhere_keeps_a_vectors_model() {
+    let ended = declared(library(), r#""title": {"embed": null}"#);
+    let shown = serde_json::Value::from(freshet_api::summarise_schema(ended.schema())).to_string();
+    let copy = declared(Namespace::default(), &shown[1..shown.len() - 1]);
+    let table = r#"
+        400 | may hold vectors of `m` | "body": {"embed": {"model": "other", "attribute": "vector"}}
+        400 | may hold vectors of `m` | "vector": {"ann": true, "model": "other"}
+        400 | only for a vector | "body": {"model": "m"}
+        400 | bytes long | "vector": {"ann": true, "model": ""}"#;
+    assert_refusals(table, |entries| bind(&copy, &format!(r#"{{"schema": {{{entries}}}}}"#)));
+}
+
+#[test]
+fn rows_of_one_text_share_its_vector_and_a_row_may_ask_for_none() {
+    let rows = r#"{"upsert_rows": [{"id": 1, "text": "a"}, {"id": 2, "text": "a", "embed_text": null},
+        {"id": 3, "text": "a", "embed_text": ["Embed", null]}]}"#;
+    let rows = written(declared(Namespace::default(), EMBEDDED), rows).documents;
+    let [Some(first), Some(second), None] =
+        [0, 1, 2].map(|it| rows[it].vectors.get(VectorId::FIRST))
+    else {
+        panic!("{rows:?}");
+    };
+    assert!(Arc::ptr_eq(&first.0, &second.0));
+}
+
+#[test]
+fn a_first_write_may_have_the_vector_named_vector_made_of_another_text() {
+    let body = r#"{"schema": {"text": {"embed": {"model": "m", "attribute": "vector"}}},
+        "upsert_rows": [{"id": 1, "text": "a", "vector": ["Embed", "b"]}]}"#;
+    assert!(
+        written(Namespace::default(), body).documents[0].vectors.get(VectorId::FIRST).is_some()
+    );
+}
+
+#[test]
+fn a_patch_that_embeds_a_stored_text_leaves_a_row_with_another_alone() {
+    let rows = r#"{"upsert_rows": [{"id": 1, "text": "a", "embed_text": ["Embed", null]},
+        {"id": 2, "text": "b", "embed_text": ["Embed", null]}]}"#;
+    let namespace = written(declared(Namespace::default(), EMBEDDED), rows);
+    let patch = r#"{"patch_rows": [{"id": 1, "embed_text": ["Embed", "a", "if_stored"]}]}"#;
+    let batch = bind(&namespace, patch).unwrap();
+    let patched =
+        namespace.documents.into_iter().map(|it| batch.patches[0].1.apply(it, &batch.schema));
+    let has_vector = patched.map(|it| it.vectors.get(VectorId::FIRST).is_some());
+    assert_eq!(Vec::from_iter(has_vector), [true, false]);
+}
+
+#[test]
+fn a_partial_patch_of_an_embedded_text_passes_over_the_rows_that_it_has_done() {
+    let rows = r#"{"upsert_rows": [{"id": 1, "text": "a"}, {"id": 2, "text": "b", "embed_text": [1, 0.999]},
+        {"id": 3, "text": "b", "embed_text": ["Embed", null]}]}"#;
+    let namespace = written(declared(Namespace::default(), EMBEDDED), rows);
+    let patch = r#"{"patch_by_filter": {"filters": ["id", "Gt", 0], "patch": {"text": "b"}}}"#;
+    let batch = bind(&namespace, patch).unwrap();
+    let (patch, schema) = (&batch.patch_by_filter.as_ref().unwrap().1, &batch.schema);
+    let passes = namespace.documents.iter().map(|it| patch.may_change(schema).matches(it));
+    assert_eq!(Vec::from_iter(passes), [true, false, true]);
+    let changes = |it: &Document| patch.apply(it.clone(), schema).differs_from(it, schema);
+    assert_eq!(Vec::from_iter(namespace.documents.iter().map(changes)), [true, false, true]);
 }

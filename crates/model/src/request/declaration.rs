@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::limits::MAX_ATTRIBUTE_NAME_BYTES;
 use super::vector::check_dimensions;
 use super::{VECTOR, check_attribute_name, excerpt, unsupported};
 use crate::{
@@ -30,6 +31,8 @@ pub struct Declaration {
     pub metric: Option<Metric>,
     /// The target, likewise.
     pub recall_target: Option<RecallTarget>,
+    /// For a vector: the model that has made its values.
+    pub model: Option<String>,
     /// The setting as JSON text, or `Some(None)` to turn it off.
     pub full_text_search: Option<Option<String>>,
     /// Whether it takes globs even if it is not filterable.
@@ -76,7 +79,19 @@ pub enum DeclaredType {
     UntypedArray,
 }
 
+impl EmbedDeclaration {
+    /// The vector that it fills, unless its `text` has one of this model already.
+    pub fn vector_name(&self, text: &str) -> String {
+        self.attribute.clone().unwrap_or_else(|| format!("embed_{text}"))
+    }
+}
+
 impl DeclaredType {
+    /// Whether it is that of a sparse vector or a multi-vector.
+    pub fn is_packed(self) -> bool {
+        matches!(self, Self::Sparse | Self::Multi(..))
+    }
+
     /// Reads the type of the attribute `name`.
     pub fn parse(name: &str, text: &str) -> Result<Self, Error> {
         let (array, element) = text.strip_prefix("[]").map_or((false, text), |rest| (true, rest));
@@ -142,10 +157,17 @@ impl fmt::Display for DeclaredType {
 }
 
 impl Declaration {
+    /// Whether this speaks of anything that has the namespace's metric: a vector, a multi-vector or an embedding.
+    pub fn uses_metric(&self) -> bool {
+        self.is_vector()
+            || self.late_interaction
+            || matches!(self.declared_type, Some(DeclaredType::Multi(..)))
+            || self.embed.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
     /// Whether this speaks of a vector.
-    pub(super) fn is_vector(&self) -> bool {
-        let is_packed =
-            matches!(self.declared_type, Some(DeclaredType::Sparse | DeclaredType::Multi(..)));
+    pub fn is_vector(&self) -> bool {
+        let is_packed = self.declared_type.is_some_and(DeclaredType::is_packed);
         matches!(self.declared_type, Some(DeclaredType::Vector(..)))
             || (self.ann == Some(true) && !is_packed && !self.late_interaction)
             || (self.name == VECTOR && !self.drop)
@@ -161,6 +183,9 @@ impl Declaration {
         let name = &self.name;
         check_attribute_name(name)?;
         self.check_paths()?;
+        if self.model.as_ref().is_some_and(|it| it.is_empty() || excerpt(it) != it) {
+            refuse!("the `model` of `{name}` must be 1 to {MAX_ATTRIBUTE_NAME_BYTES} bytes long");
+        }
         match name.as_str() {
             _ if self.drop => Ok(()),
             _ if !self.paths.is_empty() && (name == "id" || self.is_vector()) => {

@@ -7,16 +7,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use freshet_governor::hold;
+
 use super::limits::MAX_EMBEDDED_TEXTS;
 use super::table::{Column, vector_from_literal};
-use super::{Literal, Table, excerpt};
+use super::{Brought, Literal, Table, excerpt};
 use crate::{
-    AttributeId, Batch, Error, Patch, Scalar, Schema, Value, Vector, VectorAttribute, VectorId,
-    Wanted, embeddings_of, refuse,
+    AttributeId, Batch, Error, MadeOf, Patch, Scalar, Schema, Value, Vector, VectorAttribute,
+    VectorId, Wanted, embeddings_of, refuse,
 };
 
 /// Begins `["Embed", text]`, which stands in the place of a vector.
 pub const EMBED: &str = "Embed";
+
+/// Ends `["Embed", text, "if_stored"]`, by which a patch sets the vector only if its row has that text.
+pub const IF_STORED: &str = "if_stored";
+
+/// Ends the refusal of a request whose model took too long. Nothing was written, and fewer rows may fit.
+pub const MODEL_IS_LATE: &str = "did not answer in time: send fewer rows, or try later";
 
 type VectorsByText = BTreeMap<Arc<str>, Vector>;
 
@@ -52,37 +60,75 @@ impl Supplied {
         self.dimensions.get(model).copied().ok_or_else(lacking)
     }
 
+    /// What the model of `vector` has given for `text`.
+    pub(super) fn get(&self, vector: &VectorAttribute, text: &str) -> Option<&Vector> {
+        let is_its = |(model, length): &(String, u32)| {
+            vector.model() == Some(model) && *length == vector.dimensions
+        };
+        self.vectors.iter().find(|(key, _)| is_its(key))?.1.get(text)
+    }
+
     /// Gives `batch` the embedded vectors that its rows did not bring. Those came from the `tables` of
     /// upserts, of patches and of the patch by filter.
     pub(super) fn fill(&self, batch: &mut Batch, tables: [Option<&Table>; 3]) -> Result<(), Error> {
         let Batch { schema, upserts, patches, patch_by_filter, .. } = batch;
-        let mut wanted = Vec::new();
+        let (mut wanted, mut brought) = (Vec::new(), BTreeSet::new());
         for (id, vector) in schema.live_vectors() {
             let Some(embedding) = &vector.embedding else { continue };
             let Some((text, _)) = schema.attribute(&embedding.text) else { continue };
-            let (model, dimensions) = (embedding.model.clone(), vector.dimensions);
-            let known = self.vectors.get(&(model.clone(), dimensions));
-            let mut filler = Filler { id, vector, text, known, missing: BTreeSet::new() };
+            let (stored, missing) = Default::default();
+            let mut filler = Filler { id, vector, text, supplied: self, stored, missing };
             let [for_upserts, for_patches, for_filter] = tables.map(|it| asked_texts(it, vector));
             for (row, document) in upserts.iter_mut().enumerate() {
-                if document.vectors.get(id).is_none() {
-                    let source = for_upserts.get(&row).copied().or(as_text(document.get(text)));
-                    document.set_vector(schema, id, filler.vector_of(source)?);
-                }
+                let source = match for_upserts.get(&row) {
+                    _ if document.vectors.get(id).is_some() => {
+                        brought.insert((document.id.clone(), id));
+                        continue;
+                    }
+                    Some(Asked::IfStored(_)) => refuse!("`{IF_STORED}` is only for a patch"),
+                    Some(asked) => asked.text(),
+                    None => as_text(document.get(text)),
+                };
+                document.set_vector(schema, id, filler.vector_of(source)?);
             }
-            for (row, (_, patch)) in patches.iter_mut().enumerate() {
+            for (row, (row_id, patch)) in patches.iter_mut().enumerate() {
+                brought.extend(filler.has_own(patch).then(|| (row_id.clone(), id)));
                 filler.patch(patch, for_patches.get(&row).copied())?;
             }
             if let Some((_, patch)) = patch_by_filter {
                 filler.patch(patch, for_filter.get(&0).copied())?;
             }
-            if !filler.missing.is_empty() {
-                let texts = filler.missing.into_iter().collect();
-                wanted.push(Wanted::Vectors { model, dimensions, texts });
-            }
+            wanted.extend(want(vector, filler.missing)?);
         }
-        if wanted.is_empty() { Ok(()) } else { Err(Error::Unembedded(wanted.into())) }
+        if !wanted.is_empty() {
+            return Err(Error::Unembedded(wanted.into()));
+        }
+        batch.brought = Brought::new(brought, self);
+        Ok(())
     }
+}
+
+/// What to ask the model of `vector` for, if there are any `texts`.
+pub(super) fn want(
+    vector: &VectorAttribute,
+    texts: BTreeSet<Arc<str>>,
+) -> Result<Option<Wanted>, Error> {
+    check_text_count(vector, texts.len())?;
+    Ok(vector.model().filter(|_| !texts.is_empty()).map(|model| Wanted::Vectors {
+        model: model.into(),
+        dimensions: vector.dimensions,
+        texts: texts.into_iter().collect(),
+    }))
+}
+
+fn check_text_count(vector: &VectorAttribute, texts: usize) -> Result<(), Error> {
+    if texts > MAX_EMBEDDED_TEXTS {
+        let name = &vector.name;
+        return Err(Error::TooLarge(format!(
+            "a write may embed at most {MAX_EMBEDDED_TEXTS} texts for `{name}`: send fewer rows"
+        )));
+    }
+    Ok(())
 }
 
 /// Fills one vector attribute, and notes the texts that it has no vector for.
@@ -90,7 +136,9 @@ struct Filler<'a> {
     id: VectorId,
     vector: &'a VectorAttribute,
     text: AttributeId,
-    known: Option<&'a VectorsByText>,
+    supplied: &'a Supplied,
+    /// Each is rounded once, so that the rows of one text share it.
+    stored: VectorsByText,
     missing: BTreeSet<Arc<str>>,
 }
 
@@ -103,26 +151,40 @@ impl Filler<'_> {
             }
             return Ok(None);
         };
-        if let Some(vector) = self.known.and_then(|it| it.get(text)) {
-            return self.vector.stored(vector).map(Some);
+        if let Some(vector) = self.stored.get(text) {
+            return Ok(Some(vector.clone()));
+        }
+        if let Some(vector) = self.supplied.get(self.vector, text) {
+            hold(size_of::<(Arc<str>, Vector)>() as u64);
+            let vector = self.vector.stored(vector)?;
+            self.stored.insert(text.clone(), vector.clone());
+            return Ok(Some(vector));
         }
         self.missing.insert(text.clone());
-        if self.missing.len() > MAX_EMBEDDED_TEXTS {
-            return Err(Error::TooLarge(format!(
-                "a write may embed at most {MAX_EMBEDDED_TEXTS} texts for `{name}`: send fewer rows"
-            )));
-        }
-        Ok(None)
+        check_text_count(self.vector, self.missing.len()).map(|()| None)
+    }
+
+    fn has_own(&self, patch: &Patch) -> bool {
+        patch.vectors.iter().any(|(id, vector)| *id == self.id && vector.is_some())
     }
 
     /// A patch that sets or clears the text does the same to the vector, unless it has its own.
-    fn patch(&mut self, patch: &mut Patch, asked: Option<&Arc<str>>) -> Result<(), Error> {
-        let has_own = patch.vectors.iter().any(|(id, vector)| *id == self.id && vector.is_some());
+    fn patch(&mut self, patch: &mut Patch, asked: Option<Asked<'_>>) -> Result<(), Error> {
         let changed = patch.attributes.iter().find(|(id, _)| *id == self.text);
-        if has_own || asked.is_none() && changed.is_none() {
-            return Ok(());
-        }
-        let vector = self.vector_of(asked.or(changed.and_then(|(_, it)| as_text(it.as_ref()))))?;
+        let (text, made_of) = match (asked, changed) {
+            _ if self.has_own(patch) => return Ok(()),
+            (None, None) => return Ok(()),
+            (None | Some(Asked::IfStored(_)), Some((_, text))) => {
+                (as_text(text.as_ref()), Some(MadeOf::NewText))
+            }
+            (Some(Asked::IfStored(text)), None) => {
+                let read = Value::Scalar(Scalar::String(text.clone()));
+                (Some(text), Some(MadeOf::StoredText(self.text, read)))
+            }
+            (Some(asked), _) => (asked.text(), None),
+        };
+        let vector = self.vector_of(text)?;
+        patch.made.extend(made_of.map(|it| (self.id, it)));
         patch.vectors.retain(|(id, _)| *id != self.id);
         patch.vectors.push((self.id, vector));
         patch.vectors.sort_unstable_by_key(|(id, _)| *id);
@@ -130,33 +192,62 @@ impl Filler<'_> {
     }
 }
 
-fn as_text(value: Option<&Value>) -> Option<&Arc<str>> {
+pub(super) fn as_text(value: Option<&Value>) -> Option<&Arc<str>> {
     if let Some(Value::Scalar(Scalar::String(text))) = value { Some(text) } else { None }
 }
 
-/// The text of a cell that is `["Embed", text]`.
-fn asked_text(cell: &Literal) -> Option<&Arc<str>> {
-    let Literal::List(parts) = cell else { return None };
-    let [Literal::String(verb), Literal::String(text)] = &**parts else { return None };
-    (**verb == *EMBED).then_some(text)
+/// A cell that has a model make its vector.
+#[derive(Clone, Copy)]
+enum Asked<'a> {
+    /// `["Embed", text]`
+    Text(&'a Arc<str>),
+    /// `["Embed", text, "if_stored"]`
+    IfStored(&'a Arc<str>),
+    /// `["Embed", null]`. A plain null cannot say so, since writers by columns send that for each row to embed.
+    Nothing,
+}
+
+impl<'a> Asked<'a> {
+    fn of(cell: &'a Literal) -> Option<Self> {
+        let Literal::List(parts) = cell else { return None };
+        let is = |part: &Literal, word: &str| matches!(part, Literal::String(it) if **it == *word);
+        match parts.split_first().filter(|(verb, _)| is(verb, EMBED))?.1 {
+            [Literal::Null] => Some(Self::Nothing),
+            [Literal::String(text)] => Some(Self::Text(text)),
+            [Literal::String(text), last] if is(last, IF_STORED) => Some(Self::IfStored(text)),
+            _ => None,
+        }
+    }
+
+    fn text(self) -> Option<&'a Arc<str>> {
+        match self {
+            Self::Text(text) | Self::IfStored(text) => Some(text),
+            Self::Nothing => None,
+        }
+    }
 }
 
 /// Those of the column of `vector`, by row.
 fn asked_texts<'a>(
     table: Option<&'a Table>,
     vector: &VectorAttribute,
-) -> BTreeMap<usize, &'a Arc<str>> {
+) -> BTreeMap<usize, Asked<'a>> {
     let cells = table.and_then(|it| it.find(&vector.name)).into_iter().flat_map(|it| &it.cells);
-    cells.filter_map(|(row, cell)| Some((*row, asked_text(cell)?))).collect()
+    cells.filter_map(|(row, cell)| Some((*row, Asked::of(cell)?))).collect()
 }
 
-/// Gives `visit` the other cells of such a column.
+/// Those cells of `column` that are vectors as they stand, without asking a model for any.
+pub(super) fn own_cells(column: &Column) -> impl Iterator<Item = &(usize, Literal)> {
+    column.cells.iter().filter(|(_, cell)| Asked::of(cell).is_none())
+}
+
+/// Gives `visit` each of those, with its row.
 pub(super) fn for_each_own_vector(
     column: &Column,
     attribute: &VectorAttribute,
     mut visit: impl FnMut(usize, Option<Vector>),
 ) -> Result<(), Error> {
-    for (row, cell) in column.cells.iter().filter(|(_, cell)| asked_text(cell).is_none()) {
+    for (row, cell) in own_cells(column) {
         let read = || attribute.stored(&vector_from_literal(&column.name, cell)?);
         visit(*row, (*cell != Literal::Null).then(read).transpose()?);
     }

@@ -6,13 +6,10 @@
 use std::sync::Arc;
 
 use super::limits::MAX_EMBEDDED_VECTORS;
+use super::settling::DEFAULT_METRIC;
 use super::{Declaration, DeclaredType, EmbedDeclaration, Operations, Supplied, excerpt};
-use crate::{
-    Embedding, Error, Metric, Precision, ScalarType, Schema, ValueType, VectorAttribute, refuse,
-};
+use crate::{Embedding, Error, Precision, ScalarType, Schema, ValueType, VectorAttribute, refuse};
 
-/// Nearly all models of text are trained for it.
-const DEFAULT_METRIC: Metric = Metric::Cosine;
 const DEFAULT_PRECISION: Precision = Precision::F16;
 const STRING: ValueType = ValueType { element: ScalarType::String, array: false };
 
@@ -34,6 +31,33 @@ impl Supplied {
             }
         }
         Ok(())
+    }
+}
+
+impl Declaration {
+    /// Notes which model has made its vectors, in a `schema` that has its attribute.
+    pub(super) fn declare_model(&self, schema: &mut Arc<Schema>) -> Result<(), Error> {
+        let (name, Some(model)) = (&self.name, &self.model) else { return Ok(()) };
+        let Some((id, vector)) = schema.vector_named(name) else {
+            refuse!("`model` is only for a vector of a known type: to embed `{name}`, use `embed`");
+        };
+        check_same_model(vector, model)?;
+        if vector.made_by().is_none() {
+            Arc::make_mut(schema).vectors[usize::from(id.0)].earlier_model = Some(model.clone());
+        }
+        Ok(())
+    }
+}
+
+fn check_same_model(vector: &VectorAttribute, model: &str) -> Result<(), Error> {
+    match vector.made_by().filter(|it| *it != model) {
+        Some(own) => refuse!(
+            "`{}` may hold vectors of `{own}`, which cannot be compared with those of `{}`: use \
+             another vector, or drop this one first",
+            vector.name,
+            excerpt(model)
+        ),
+        None => Ok(()),
     }
 }
 
@@ -62,13 +86,7 @@ impl Declaring<'_> {
             ),
             None => {}
         }
-        let earlier = existing.and_then(|it| it.earlier_model.as_ref());
-        if let Some(model) = earlier.filter(|it| **it != embed.model) {
-            refuse!(
-                "`{name}` may hold vectors of `{model}`, which cannot be compared with another \
-                 model's: name another vector in `embed.attribute`, or drop this one first"
-            );
-        }
+        existing.map(|vector| check_same_model(vector, &embed.model)).transpose()?;
         if schema.vectors.iter().filter(|it| it.model().is_some()).count() >= MAX_EMBEDDED_VECTORS {
             refuse!("a namespace may have at most {MAX_EMBEDDED_VECTORS} embedded vectors");
         }
@@ -103,7 +121,7 @@ impl Declaring<'_> {
                 excerpt(&embed.model)
             );
         }
-        Ok(format!("embed_{text}"))
+        Ok(embed.vector_name(text))
     }
 
     fn check_type(&self, vector: &VectorAttribute) -> Result<(), Error> {
@@ -122,7 +140,7 @@ impl Declaring<'_> {
     /// It is nullable, as its text is.
     fn add_vector(&self, schema: &mut Arc<Schema>, name: &str, length: u32) -> Result<(), Error> {
         let precision = self.embed.precision.unwrap_or(DEFAULT_PRECISION);
-        let given = schema.metric().or(self.before.metric()).or(self.operations.metric);
+        let given = schema.metric_for_new(None);
         let metric = Some(given.unwrap_or(DEFAULT_METRIC));
         let declaration = Declaration {
             name: name.into(),
@@ -133,8 +151,9 @@ impl Declaring<'_> {
             ..Declaration::default()
         };
         declaration.check()?;
-        if schema.unsettled {
-            Arc::make_mut(schema).given_metric = metric;
+        if schema.unsettled && given.is_none() {
+            let schema = Arc::make_mut(schema);
+            (schema.given_metric, schema.is_metric_assumed) = (metric, true);
         }
         self.operations.add_vector(schema, &declaration)
     }

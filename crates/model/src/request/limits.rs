@@ -52,8 +52,9 @@ pub const MAX_ID_BYTES: usize = 512;
 pub const MAX_JSON_BYTES: usize = 1 << 20;
 /// Its objects and arrays inside one another. Many clients' parsers stop at 64.
 pub const MAX_JSON_DEPTH: usize = 32;
-/// The text of an array of arrays of numbers, which may be a multi-vector: 20 bytes for each number of the largest.
-pub const MAX_MATRIX_TEXT_BYTES: usize = 40 << 20;
+/// The text of an array of arrays of numbers, which may be a multi-vector: 20 bytes for each number of the largest of
+/// `f16`. No reply has more, so whatever is read can be written.
+pub const MAX_MATRIX_TEXT_BYTES: usize = 80 << 20;
 /// The vectors of a query to a multi-vector, each of which is compared with every stored one.
 pub const MAX_QUERY_VECTORS: usize = 256;
 /// A key of a sparse vector. With the longest, one still fits the text of a `json` value.

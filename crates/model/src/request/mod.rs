@@ -6,6 +6,7 @@
 
 mod aggregate;
 mod binder;
+mod brought;
 mod collapse;
 mod collapsing;
 mod computed;
@@ -38,11 +39,12 @@ mod vector;
 mod write;
 
 pub use aggregate::{AggregateRequest, GroupKey, GroupRequest, PerGroup};
+pub use brought::{Brought, Doubts};
 pub use collapse::{Collapse, OWN_POINT};
 pub use collapsing::Collapsing;
 pub use computed::ComputeRequest;
 pub use declaration::{Declaration, DeclaredType, EmbedDeclaration};
-pub use embedding::{EMBED, EmbedTarget, Supplied, VectorSource};
+pub use embedding::{EMBED, EmbedTarget, IF_STORED, MODEL_IS_LATE, Supplied, VectorSource};
 pub use expression::{Expression, Operand, SelectRequest};
 pub use joint::JointSchema;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};

@@ -9,12 +9,13 @@ use serde::de::{self, Deserializer, MapAccess, Visitor};
 
 use super::limits::{MAX_BYTES_VALUE, MAX_SPARSE_ENTRIES, MAX_SPARSE_KEY_BYTES};
 use super::new_attribute::add_attribute;
+use super::settling::DEFAULT_METRIC;
 use super::vector::check_dimensions;
 use super::{Declaration, DeclaredType, Literal, excerpt, vector_from_numbers};
 use crate::packing::{END_OF_KEY, sparse_entry};
 use crate::{
-    Attribute, Error, Metric, MultiQuery, MultiVectors, Packing, Scalar, Schema, SparseQuery,
-    Value, Vector, VectorAttribute, refuse,
+    Attribute, Error, MultiQuery, MultiVectors, Packing, Scalar, Schema, SparseQuery, Value,
+    Vector, VectorAttribute, refuse,
 };
 
 /// What an entry takes beside its key: its place in the array, and its string's allocation.
@@ -170,11 +171,10 @@ fn check_options(it: &Declaration, packing: Packing) -> Result<(), Error> {
     Ok(())
 }
 
-/// Applies `declaration` if it is of a packed attribute, old or new, and says whether it is. `given` is the write's metric.
+/// Applies `declaration` if it is of a packed attribute, old or new, and says whether it is.
 pub(super) fn declare_packed(
     schema: &mut Arc<Schema>,
     declaration: &Declaration,
-    given: Option<Metric>,
 ) -> Result<bool, Error> {
     let name = declaration.name.as_str();
     let known = schema.attribute(name).and_then(|(id, it)| Some((usize::from(id.0), it.packing?)));
@@ -183,8 +183,7 @@ pub(super) fn declare_packed(
         Some(DeclaredType::Sparse) if is_new => Some(Packing::Sparse),
         Some(DeclaredType::Multi(dimensions, precision)) if is_new => {
             check_dimensions(name, dimensions as usize)?;
-            let metric = declaration.metric.or(given).or(schema.metric());
-            let metric = metric.or(multi_metric(schema)).unwrap_or(Metric::Cosine);
+            let metric = schema.metric_for_new(declaration.metric).unwrap_or(DEFAULT_METRIC);
             Some(Packing::Multi(MultiVectors { dimensions, precision, metric }))
         }
         _ => None,
@@ -207,33 +206,11 @@ pub(super) fn declare_packed(
         refuse!("cannot change the type of `{name}` from {current} to {declared}");
     }
     check_options(declaration, packing)?;
+    schema.check_metric(declaration.metric)?;
     if let Some(is_on) =
         declaration.sparse_knn.filter(|it| *it != schema.attributes[index].filterable)
     {
         Arc::make_mut(schema).attributes[index].filterable = is_on;
     }
     Ok(true)
-}
-
-/// A namespace has one metric, though it may have no vectors but multi-vectors.
-pub(super) fn check_multi_metric(
-    schema: &Schema,
-    given: impl Iterator<Item = Metric>,
-) -> Result<(), Error> {
-    let Some(own) = multi_metric(schema) else { return Ok(()) };
-    if given.chain(schema.metric()).any(|given| given != own) {
-        refuse!(
-            "`distance_metric` must be that of the namespace's multi-vectors, which is {}",
-            own.name()
-        );
-    }
-    Ok(())
-}
-
-/// That of the multi-vectors, if there are any.
-pub(super) fn multi_metric(schema: &Schema) -> Option<Metric> {
-    schema.attributes.iter().find_map(|it| match it.packing {
-        Some(Packing::Multi(stored)) => Some(stored.metric),
-        _ => None,
-    })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::aggregate::bind_aggregates;
 use super::binder::{Binder, Purpose, filterable_field, find_field};
-use super::packed::{bind_multi, multi_metric};
+use super::packed::bind_multi;
 use super::settling::check_same_metric;
 use super::{
     AggregateRequest, Collapse, ComputeRequest, Expression, GroupRequest, Literal, PerGroup,
@@ -213,11 +213,8 @@ impl Subquery {
         if self.unknown_is_null {
             return self.without_unknown(schema).bind_with(binder);
         }
-        if self.metric.is_some() && schema.vectors.is_empty() && !schema.unsettled {
-            let Some(own) = multi_metric(schema) else {
-                refuse!("`distance_metric`: the namespace has no vectors");
-            };
-            check_same_metric(Some(own), self.metric)?;
+        if self.metric.is_some() && schema.metric().is_none() && !schema.unsettled {
+            refuse!("`distance_metric`: the namespace has no vectors");
         }
         self.check_metric(schema)?;
         let output = match &self.output {

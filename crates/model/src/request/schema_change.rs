@@ -5,11 +5,12 @@
 use std::sync::Arc;
 
 use super::deriving::{check_is_no_path, was_widened_from, widen_if};
+use super::embedding::own_cells;
 use super::limits::{MAX_VECTORS, MAX_VECTORS_EVER, MAX_VECTORS_OF_ONE_NAME};
 use super::new_attribute::add_attribute;
-use super::packed::{check_multi_metric, declare_packed};
-use super::settling::STAND_IN_METRIC;
-use super::table::Column;
+use super::packed::declare_packed;
+use super::settling::{DEFAULT_METRIC, give_metric};
+use super::table::{Column, vector_from_literal};
 use super::{Declaration, DeclaredType, Literal, Operations, VECTOR, unsupported};
 use crate::text::TextOptions;
 use crate::{Attribute, Error, Precision, ScalarType, Schema, ValueType, VectorAttribute, refuse};
@@ -20,7 +21,9 @@ impl Operations {
     /// The type that the vector `name` is declared with, or else that of its first value.
     pub(super) fn vector_type(&self, name: &str) -> Result<Option<(u32, Precision)>, Error> {
         let column = self.upserts.as_ref().and_then(|upserts| upserts.find(name));
-        let first = column.map(Column::vectors).transpose()?.and_then(<[_]>::first);
+        let mut cells = column.into_iter().flat_map(own_cells).map(|(_, cell)| cell);
+        let first = cells.find(|it| **it != Literal::Null).map(|it| vector_from_literal(name, it));
+        let first = first.transpose()?;
         Ok(match self.declaration(name).and_then(|declaration| declaration.declared_type) {
             Some(DeclaredType::Vector(dimensions, precision)) => Some((dimensions, precision)),
             _ => first.map(|vector| (vector.0.len() as u32, Precision::F32)),
@@ -29,10 +32,10 @@ impl Operations {
 
     /// `schema` with this write's declarations. If the write has upserts, the result is settled.
     pub(super) fn declare_all(&self, mut schema: Arc<Schema>) -> Result<Arc<Schema>, Error> {
+        self.metric.map(|metric| give_metric(&mut schema, metric)).transpose()?;
         if schema.unsettled {
             self.fill_in(&mut schema)?;
         }
-        schema.check_metric(self.metric)?;
         if self.shards.is_some() && self.shards != schema.shards {
             refuse!("`sharding` is fixed by a namespace's first write, and cannot be changed");
         }
@@ -43,11 +46,10 @@ impl Operations {
         }
         for declaration in self.declarations() {
             self.declare(&mut schema, declaration)?;
+            declaration.declare_model(&mut schema)?;
         }
-        check_multi_metric(
-            &schema,
-            self.declarations().filter_map(|it| it.metric).chain(self.metric),
-        )?;
+        // A vector that is declared with its own may have come after the write's was noted.
+        schema.check_metric(self.metric)?;
         if schema.unsettled && (self.has_upserts() || self.declarations().any(|it| it.settles)) {
             Arc::make_mut(&mut schema).settle()?;
         }
@@ -94,7 +96,7 @@ impl Operations {
             let id_type = ValueType { element: schema.id, array: false };
             return check_same_type(declaration, DeclaredType::Value(id_type));
         }
-        if declare_packed(schema, declaration, self.metric)? {
+        if declare_packed(schema, declaration)? {
             return Ok(());
         }
         if let Some((id, vector)) = schema.vector_named(name) {
@@ -184,8 +186,8 @@ impl Operations {
             _ if let Some(implied) = self.vector_type(name)? => implied,
             _ => refuse!("new attribute `{name}` needs a `type` in `schema`"),
         };
-        let given = schema.metric().or(self.metric).or(declaration.metric);
-        let Some(metric) = given.or(schema.unsettled.then_some(STAND_IN_METRIC)) else {
+        let given = schema.metric_for_new(declaration.metric);
+        let Some(metric) = given.or(schema.unsettled.then_some(DEFAULT_METRIC)) else {
             refuse!("the first write with vectors needs `distance_metric`");
         };
         let vector = VectorAttribute::new(name, dimensions, precision, metric);

@@ -8,9 +8,12 @@ use std::sync::Arc;
 
 use super::limits::MAX_VECTORS;
 use super::{DeclaredType, Operations, VECTOR};
-use crate::{Error, Id, Metric, ScalarType, Schema, Vector, VectorAttribute, VectorId, refuse};
+use crate::{
+    Error, Id, Metric, Packing, ScalarType, Schema, Vector, VectorAttribute, VectorId, refuse,
+};
 
-pub(super) const STAND_IN_METRIC: Metric = Metric::Cosine;
+/// The stand-in, and what a multi-vector or an embedding gets if none is given. Nearly all models are trained for it.
+pub(super) const DEFAULT_METRIC: Metric = Metric::Cosine;
 
 impl Operations {
     /// The schema that a missing namespace starts from.
@@ -28,14 +31,8 @@ impl Operations {
             let schema = Arc::make_mut(schema);
             (schema.id, schema.untyped_id) = (id, false);
         }
-        for metric in self.metric.into_iter().chain(self.declarations().filter_map(|it| it.metric))
-        {
-            schema.check_metric(Some(metric))?;
-            if schema.given_metric.is_none() {
-                let schema = Arc::make_mut(schema);
-                schema.given_metric = Some(metric);
-                schema.vectors.iter_mut().for_each(|vector| vector.metric = metric);
-            }
+        for metric in self.declarations().filter_map(|it| it.metric) {
+            give_metric(schema, metric)?;
         }
         self.add_required_vectors(schema)
     }
@@ -61,7 +58,7 @@ impl Operations {
             if schema.vectors.len() == MAX_VECTORS {
                 refuse!("cannot add `{name}`: a namespace may have at most {MAX_VECTORS} vectors");
             }
-            let metric = schema.given_metric.unwrap_or(STAND_IN_METRIC);
+            let metric = schema.given_metric.unwrap_or(DEFAULT_METRIC);
             // `vector` comes first and the others follow by name, since the order of a JSON object's
             // keys means nothing.
             let place = schema.vectors.partition_point(|it| {
@@ -86,8 +83,14 @@ impl Schema {
         if self.metric().is_none() && !self.vectors.is_empty() {
             refuse!("the first write with vectors needs `distance_metric`");
         }
-        (self.unsettled, self.given_metric) = (false, None);
+        (self.unsettled, self.is_metric_assumed) = (false, false);
+        self.given_metric = self.given_metric.filter(|_| self.metric().is_none());
         Ok(())
+    }
+
+    /// That of a vector of any kind that is added now, and is `declared` with this one.
+    pub(super) fn metric_for_new(&self, declared: Option<Metric>) -> Option<Metric> {
+        self.metric().or(declared).or(self.given_metric)
     }
 
     /// Whether `name` is the vector that the first upsert may yet bring.
@@ -107,6 +110,26 @@ impl Schema {
     pub(super) fn check_metric(&self, given: Option<Metric>) -> Result<(), Error> {
         check_same_metric(self.metric(), given)
     }
+}
+
+/// Takes in a metric that a write names. A settled namespace that has never had a vector is bound by none, and
+/// only keeps the latest for its first.
+pub(super) fn give_metric(schema: &mut Arc<Schema>, metric: Metric) -> Result<(), Error> {
+    let is_assumed = schema.unsettled && schema.is_metric_assumed;
+    if schema.metric().is_some() && !is_assumed {
+        return schema.check_metric(Some(metric));
+    }
+    if schema.given_metric != Some(metric) || is_assumed {
+        let schema = Arc::make_mut(schema);
+        (schema.given_metric, schema.is_metric_assumed) = (Some(metric), false);
+        schema.vectors.iter_mut().for_each(|vector| vector.metric = metric);
+        for attribute in &mut schema.attributes {
+            if let Some(Packing::Multi(stored)) = &mut attribute.packing {
+                stored.metric = metric;
+            }
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn check_same_metric(own: Option<Metric>, given: Option<Metric>) -> Result<(), Error> {

@@ -232,7 +232,7 @@ pub(super) fn check_distinct<'a>(ids: impl Iterator<Item = &'a Id>) -> Result<()
     }
 }
 
-fn id_literal(id: &Id) -> Literal {
+pub(super) fn id_literal(id: &Id) -> Literal {
     match &id.0 {
         Scalar::Uint(number) => Literal::Unsigned(*number),
         Scalar::String(text) => Literal::String(text.clone()),

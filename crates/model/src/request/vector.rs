@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use base64::Engine;
+use freshet_governor::hold;
 use half::f16;
 use half::slice::HalfFloatSliceExt;
 use zerocopy::IntoBytes;
@@ -103,6 +104,7 @@ impl VectorAttribute {
         self.check(vector)?;
         let mut stored = vector.clone();
         if self.precision == Precision::F16 {
+            hold(size_of_val(&*vector.0) as u64);
             let mut halves = vec![f16::ZERO; vector.0.len()];
             halves.convert_from_f32_slice(&vector.0);
             halves.convert_to_f32_slice(Arc::make_mut(&mut stored.0));

@@ -287,6 +287,7 @@ impl Operations {
             upsert_condition: None,
             patch_condition: None,
             delete_condition: None,
+            brought: Default::default(),
             return_affected_ids: self.return_affected_ids,
         })
     }
