@@ -2,9 +2,10 @@
 //!
 //! A request names a model, and never an address. Nothing that an endpoint says, beyond its status and its numbers,
 //! reaches a client or the log, since an error may quote its key or another tenant's text. A failed call is not
-//! repeated here: that is for the client, which backs off.
+//! repeated here, unless [a long text](fitting) may be to blame: that is for the client, which backs off.
 
 mod file;
+mod fitting;
 mod turns;
 mod wire;
 
@@ -16,12 +17,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_governor::{Governor, Pool, Tenant};
 use freshet_host::{Host, Instant, Lane};
-use freshet_model::request::excerpt;
+use freshet_model::request::{MODEL_IS_LATE, excerpt};
 use freshet_model::{Error, Vector, refuse};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use self::file::Settings;
 pub use self::file::{ModelAddress, ModelsError};
+use self::fitting::{Calls, Fault};
 use self::turns::Turns;
 use crate::limits::sized;
 
@@ -181,7 +183,7 @@ impl Model {
         caller: Caller<'_>,
         texts: &[&str],
         numbers: u32,
-        body: impl Fn(&[&str]) -> Vec<u8>,
+        body: impl Fn(&[&str]) -> Vec<u8> + Sync,
         read: wire::Reader<T>,
     ) -> Result<(Vec<T>, u64), Error> {
         if texts.is_empty() {
@@ -198,10 +200,10 @@ impl Model {
         let text_bytes: usize = texts.iter().map(|it| it.len()).sum();
         memory.grow(in_flight * u64::from(numbers) * BYTES_PER_NUMBER + text_bytes as u64)?;
 
-        let call = |batch: &[&str]| self.call(caller, body(batch), batch.len(), read).boxed();
-        let calls = Vec::from_iter(texts.chunks(batch_texts).map(call));
+        let calls = Calls { model: self, caller, body: &body, read };
+        let calls = Vec::from_iter(texts.chunks(batch_texts).map(|it| calls.fit(it).boxed()));
         let replies = stream::iter(calls).buffered(turns.len()).try_collect::<Vec<_>>();
-        let late = |_| self.failure("did not answer in time: send fewer rows, or try later", "");
+        let late = |_| self.failure(MODEL_IS_LATE, "");
         let replies = caller.host.until(caller.deadline, replies).await.map_err(late)??;
         let tokens = replies.iter().fold(0, |sum: u64, (_, it)| sum.saturating_add(*it));
         Ok((replies.into_iter().flat_map(|(results, _)| results).collect(), tokens))
@@ -213,24 +215,37 @@ impl Model {
         body: Vec<u8>,
         texts: usize,
         read: wire::Reader<T>,
-    ) -> Result<(Vec<T>, u64), Error> {
+    ) -> Result<(Vec<T>, u64), Fault> {
         let (name, began) = (&self.name, host.now());
         let reply = self.endpoint.post(body.into()).await;
         let seconds = (host.now() - began).as_secs_f64();
         metrics::histogram!("freshet_model_call_seconds", "model" => name.clone()).record(seconds);
         let reply = match reply {
             Ok((200, reply)) => reply,
-            Ok((429, _)) => return Err(self.busy("has reached its provider's limit")),
-            Ok((status @ (400 | 413 | 422), _)) => {
-                self.note_failure("refused its input", &status.to_string());
-                refuse!("the model `{name}` refused a text, or the vectors' length (HTTP {status})")
-            }
-            Ok((status, _)) => return Err(self.failure(&format!("failed (HTTP {status})"), "")),
-            Err(NoReply(cause)) => return Err(self.failure("could not be reached", &cause)),
+            Ok((status, reply)) => return Err(self.fault(status, &reply)),
+            Err(NoReply(cause)) => return Err(self.failure("could not be reached", &cause).into()),
         };
         let lane = if is_write { Lane::Write } else { Lane::Query };
         let results = sized(host, lane, reply.len(), move || read(&reply, texts)).await;
-        results.ok_or_else(|| self.failure("gave a reply that is not one result for each text", ""))
+        let misshapen = || self.failure("gave a reply that is not one result for each text", "");
+        Ok(results.ok_or_else(misshapen)?)
+    }
+
+    fn fault(&self, status: u16, reply: &[u8]) -> Fault {
+        let failure = || self.failure(&format!("failed (HTTP {status})"), "");
+        match status {
+            429 => self.busy("has reached its provider's limit").into(),
+            400 | 413 | 422 => {
+                self.note_failure("refused its input", &status.to_string());
+                let name = &self.name;
+                Fault::Other(Error::Invalid(format!(
+                    "the model `{name}` refused a text, or the vectors' length (HTTP {status})"
+                )))
+            }
+            500 if wire::says_too_long(reply) => Fault::TooLong,
+            500 => Fault::Unexplained(failure()),
+            _ => failure().into(),
+        }
     }
 
     fn busy(&self, problem: &str) -> Error {

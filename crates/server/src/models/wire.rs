@@ -64,6 +64,13 @@ pub(super) fn reranking_request(
     json!({"model": model, "query": input(query), "documents": texts}).to_string().into()
 }
 
+/// Whether the reply to a failed call blames the length of a text, as llama.cpp's and Ollama's do.
+pub(super) fn says_too_long(reply: &[u8]) -> bool {
+    const READ_BYTES: usize = 4096;
+    let start = String::from_utf8_lossy(&reply[..reply.len().min(READ_BYTES)]);
+    ["too large to process", "context length", "context size"].iter().any(|it| start.contains(it))
+}
+
 pub(super) fn read_vectors(reply: &[u8], texts: usize) -> Option<(Vec<Vector>, u64)> {
     read(reply, texts, |Embedded { index, embedding }| {
         let numbers = embedding.get().strip_prefix('[')?.strip_suffix(']')?;
