@@ -1,21 +1,25 @@
 //! `freshet embed`: gives old rows the vector of a model that came after them.
 //!
 //! It first declares the embedding, and from then on every write of a text fills the vector, whatever its writer
-//! knows. So a row that lacks the vector has not had its text changed since, and a patch on that condition can
-//! never undo a write. The rows themselves say what is left to do, so a run that was stopped is simply run again.
+//! knows. Each patch then sets the vector only of a row that lacks it and still has the text that was read, so it
+//! can never undo a write. The rows themselves say what is left to do, so a run that was stopped is simply run again.
 
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use freshet_model::Name;
-use freshet_model::request::EMBED;
 use freshet_model::request::limits::MAX_EMBEDDED_TEXTS;
+use freshet_model::request::{EMBED, IF_STORED};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::{Value, json};
 
+use crate::declarations::embedded_vectors;
 use crate::progress;
 use crate::remote::{Connection, Life, NOT_A_NODE, Remote, accepted};
+
+/// The last pass must find nothing to do. Only another writer can leave work for a second.
+const MAX_PASSES: usize = 5;
 
 /// The flags of `freshet embed`.
 #[derive(clap::Args)]
@@ -85,7 +89,7 @@ struct Filling<'a> {
 impl Filling<'_> {
     /// Says what it did.
     async fn run(&self) -> Result<String> {
-        let (Arguments { text, prefix, concurrency, .. }, began) = (self.arguments, Instant::now());
+        let (Arguments { text, prefix, .. }, began) = (self.arguments, Instant::now());
         let metadata = self.remote.metadata(self.name).await?;
         let obstacle = match &metadata {
             None => Some("it does not exist".into()),
@@ -96,34 +100,68 @@ impl Filling<'_> {
             ensure!(prefix.is_some(), obstacle);
             return Ok(format!("passed over, since {obstacle}"));
         }
-        let life = &Life::of(&metadata.unwrap_or_default());
-        self.write(json!({})).await.context("declaring the embedding")?;
+        let life = Life::of(&metadata.unwrap_or_default());
+        let Arguments { model, into, dims, .. } = self.arguments;
+        let embed = json!({"model": model, "attribute": into, "dims": dims});
+        let declaring = json!({"create_namespace": false, "schema": {text: {"embed": embed}}});
+        let declared = self.remote.write(self.name, declaring.to_string().into()).await;
+        declared.and_then(accepted).context("declaring the embedding")?;
         let counting = json!({"aggregate_by": {"n": ["Count"]}, "filters": self.lacks_vector()});
         let lacking =
             self.query(&counting).await?["aggregations"]["n"].as_u64().context(NOT_A_NODE)?;
         self.bar.set_length(lacking);
 
-        let pages = stream::try_unfold(None, |after| self.next_page(after));
-        let mut writes = pages
-            .map_ok(|rows| self.fill(rows, life))
-            .try_buffered((*concurrency).into())
-            .boxed_local();
         let mut filled = 0;
-        while let Some(rows) = writes.next().await {
-            filled += rows.with_context(|| format!("stopped after {} rows", HumanCount(filled)))?;
-            self.bar.set_message(format!("{} of {} rows", HumanCount(filled), HumanCount(lacking)));
+        for _ in 0..MAX_PASSES {
+            let found_any = self.pass(&mut filled, lacking).await;
+            if !found_any.with_context(|| format!("stopped after {} rows", HumanCount(filled)))? {
+                self.check_still_embeds(life).await?;
+                return Ok(format!(
+                    "embedded {} rows in {:.1?}",
+                    HumanCount(filled),
+                    began.elapsed()
+                ));
+            }
         }
-        self.check_life(life).await?;
-        Ok(format!("embedded {} rows in {:.1?}", HumanCount(filled), began.elapsed()))
+        bail!("another writer keeps leaving texts without `{into}`")
     }
 
-    /// A namespace that has taken its place has other texts under the same ids, and rows before the cursor.
-    async fn check_life(&self, life: &Life) -> Result<()> {
+    /// Goes once through the rows that lack the vector, and says whether any of them had a text.
+    async fn pass(&self, filled: &mut u64, lacking: u64) -> Result<bool> {
+        let Arguments { text, into, concurrency, .. } = self.arguments;
+        let patch =
+            |row: &Value| Some(json!({"id": row["id"], into: [EMBED, row.get(text)?, IF_STORED]}));
+        let mut writes = stream::try_unfold(None, |after| self.next_page(after))
+            .map_ok(async |rows| {
+                let patches = Vec::from_iter(rows.iter().filter_map(patch));
+                let changed = self.fill(&patches).await?;
+                self.bar.inc(rows.len() as u64);
+                Ok((changed, !patches.is_empty()))
+            })
+            .try_buffered((*concurrency).into())
+            .boxed_local();
+        let mut found_any = false;
+        while let Some((changed, has_texts)) = writes.try_next().await? {
+            *filled += changed;
+            found_any |= has_texts;
+            self.bar.set_message(format!(
+                "{} of {} rows",
+                HumanCount(*filled),
+                HumanCount(lacking)
+            ));
+        }
+        Ok(found_any)
+    }
+
+    /// Otherwise later texts would get no vector, or another model's.
+    async fn check_still_embeds(&self, mut life: Life) -> Result<()> {
+        let Arguments { model, into, .. } = self.arguments;
         let metadata = self.remote.metadata(self.name).await?.unwrap_or_default();
+        ensure!(life.goes_on_in(&metadata), "it was deleted or replaced meanwhile");
+        let mut embedded = metadata["schema"].as_object().into_iter().flat_map(embedded_vectors);
         ensure!(
-            life.clone().goes_on_in(&metadata),
-            "it was deleted or replaced meanwhile. If it has other texts now, some may have got the old ones' vectors: drop `{}` first",
-            self.arguments.into
+            embedded.any(|it| (&it.0, &it.1) == (into, model)),
+            "`{model}` has ceased to fill `{into}` meanwhile"
         );
         Ok(())
     }
@@ -146,30 +184,25 @@ impl Filling<'_> {
         Ok(last.is_some().then_some((rows, last)))
     }
 
-    /// Gives how many it changed.
-    async fn fill(&self, rows: Vec<Value>, life: &Life) -> Result<u64> {
-        self.check_life(life).await?;
-        let Arguments { text, into, .. } = self.arguments;
-        let patch = |row: &Value| Some(json!({"id": row["id"], into: [EMBED, row.get(text)?]}));
-        let patches = Vec::from_iter(rows.iter().filter_map(patch));
-        let mut filled = 0;
-        if !patches.is_empty() {
-            // A write that has cleared the text leaves no vector either.
-            let condition = json!(["And", [self.lacks_vector(), [text, "NotEq", null]]]);
-            filled =
-                self.write(json!({"patch_rows": patches, "patch_condition": condition})).await?;
+    /// Gives how many rows it changed. Those that are too many for one write, or for the model, go in halves.
+    async fn fill(&self, patches: &[Value]) -> Result<u64> {
+        let Arguments { model, into, .. } = self.arguments;
+        if patches.is_empty() {
+            return Ok(0);
         }
-        self.bar.inc(rows.len() as u64);
-        Ok(filled)
-    }
-
-    /// Each repeats the declaration, so that no row gets another model's vector if the schema is changed meanwhile.
-    async fn write(&self, mut body: Value) -> Result<u64> {
-        let Arguments { text, model, into, dims, .. } = self.arguments;
-        body["schema"] =
-            json!({text: {"embed": {"model": model, "attribute": into, "dims": dims}}});
-        body["create_namespace"] = false.into();
-        let reply = accepted(self.remote.write(self.name, body.to_string().into()).await?)?;
+        // This declares nothing new. It has the write refused if the vector has gone, or is another model's.
+        let body = json!({
+            "create_namespace": false, "schema": {into: {"ann": true, "model": model}},
+            "patch_rows": patches, "patch_condition": self.lacks_vector(),
+        });
+        let reply =
+            self.remote.write_rows(self.name, body.to_string().into(), patches.len()).await?;
+        // Halving also finds the one text that a model refuses.
+        if matches!(reply.status, 400 | 413) && patches.len() > 1 {
+            let (first, second) = patches.split_at(patches.len() / 2);
+            return Ok(Box::pin(self.fill(first)).await? + Box::pin(self.fill(second)).await?);
+        }
+        let reply = accepted(reply).with_context(|| format!("at the row {}", patches[0]["id"]))?;
         serde_json::from_slice::<Value>(&reply)?["rows_affected"].as_u64().context(NOT_A_NODE)
     }
 

@@ -4,6 +4,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "the tools never run under simulation")]
 
+mod declarations;
 pub mod embed;
 pub mod erase;
 pub mod export;

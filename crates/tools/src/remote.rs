@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use freshet_client::{Client, Reply};
 use freshet_host::Backoff;
+use freshet_model::request::MODEL_IS_LATE;
 use freshet_model::request::limits::{MAX_LISTED_NAMES, MAX_PAGE_SIZE};
 use freshet_model::{Error, Name};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -182,6 +183,11 @@ impl Remote {
     /// All attempts share one idempotency key, so none can land on top of a later write.
     /// A 413 is returned only if no attempt can have been applied, so its rows may go under other keys.
     pub async fn write(&self, name: &Name, body: Bytes) -> Result<Reply> {
+        self.write_rows(name, body, 1).await
+    }
+
+    /// As [`Self::write`]. Several `rows` that are [too many for their model](is_late) get a 413 too.
+    pub async fn write_rows(&self, name: &Name, body: Bytes, rows: usize) -> Result<Reply> {
         let (call, was_too_slow) = (self.new_call(), AtomicBool::new(false));
         let (path, in_doubt) = (format!("/v2/namespaces/{name}"), &call.in_doubt);
         let attempt = async || {
@@ -197,7 +203,8 @@ impl Remote {
             was_too_slow.fetch_or(reply.status == 408, Relaxed);
             let is_forged = reply.status == 200 && json_of(&reply)["rows_affected"].is_null();
             ensure!(!is_forged, NOT_A_NODE);
-            Ok(reply)
+            let may_be_halved = rows > 1 && is_late(&reply) && in_doubt.load(Relaxed) == 0;
+            Ok(if may_be_halved { Reply { status: 413, ..reply } } else { reply })
         };
         let reply = resend(self.patience, MAX_DOUBT, &self.resends, attempt).await?;
         if call.met_a_gap(&reply) {
@@ -257,7 +264,8 @@ impl KeyedCall {
         let client = client.with_header("x-stainless-retry-count", &count);
         let reply = client.send(method, path, body).await;
         // A 408 says that the body never arrived in full.
-        let did_nothing = reply.as_ref().is_ok_and(|it| matches!(it.status, 408 | 429));
+        let did_nothing =
+            reply.as_ref().is_ok_and(|it| matches!(it.status, 408 | 429) || is_late(it));
         self.in_doubt.fetch_add(u64::from(!did_nothing), Relaxed);
         reply
     }
@@ -305,6 +313,12 @@ async fn resend<F: Future<Output = Result<Reply>>>(
 fn is_passing(reply: &Reply) -> bool {
     matches!(reply.status, 408 | 429 | 502..=504)
         && reply.headers.get("x-should-retry").is_none_or(|advice| advice != "false")
+}
+
+/// Whether a write was refused because its model took too long. It has written nothing.
+pub(crate) fn is_late(reply: &Reply) -> bool {
+    reply.status != 200
+        && json_of(reply)["error"].as_str().is_some_and(|it| it.ends_with(MODEL_IS_LATE))
 }
 
 /// The body of a success, or else the node's reason.

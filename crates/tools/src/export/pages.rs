@@ -6,14 +6,17 @@ use std::io::Write;
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use freshet_model::Name;
 use freshet_model::request::limits::MAX_ATTRIBUTES;
-use freshet_model::request::parse_datetime;
+use freshet_model::request::{DeclaredType, parse_datetime};
+use freshet_model::{Name, ScalarType};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
+use crate::declarations::{
+    Declarations, embedded_vectors, has_vector_type, meaning, meanings, type_of,
+};
 use crate::many::folder::Settings;
 use crate::remote::{Life, Remote, accepted};
 use crate::source::{EXPORT_KEY, ExportMark, SCHEMA_KEY};
@@ -157,8 +160,11 @@ impl Export {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Schemas {
     latest: Value,
-    /// Of every attribute that any of them had.
+    /// Of every attribute and every path that any of them had.
     types: BTreeMap<String, Value>,
+    /// Of every vector that any of them had, if a model has made it.
+    #[serde(default)]
+    models: BTreeMap<String, Option<String>>,
 }
 
 impl Schemas {
@@ -167,23 +173,20 @@ impl Schemas {
         if *schema == self.latest {
             return Ok(false);
         }
-        for (name, declaration) in schema.as_object().into_iter().flatten() {
-            // An import could not give one name both types.
-            let earlier = self.types.entry(name.clone()).or_insert(declaration["type"].clone());
-            if earlier.as_str().zip(declaration["type"].as_str()).is_some_and(may_become) {
-                *earlier = declaration["type"].clone();
-            }
-            ensure!(*earlier == declaration["type"], "`{name}` got another type meanwhile");
+        // An export that an earlier release began has noted less.
+        for schema in [&self.latest.clone(), schema].into_iter().filter_map(Value::as_object) {
+            self.note_types(schema)?;
+            self.note_models(schema)?;
         }
         // An import drops nothing, so its namespace must hold them all at once.
-        let is_counted = |name: &&String| *name != "id" && !is_vector(&schema[name]);
+        let is_counted = |name: &&String| *name != "id" && !self.models.contains_key(*name);
         ensure!(
             self.types.keys().filter(is_counted).count() <= MAX_ATTRIBUTES,
             "with those dropped meanwhile, there are more than {MAX_ATTRIBUTES} attributes"
         );
         for (name, earlier) in self.latest.as_object().into_iter().flatten() {
             // An import would ask every later row for it.
-            let is_required = |it: &Value| is_vector(it) && it["nullable"] != true;
+            let is_required = |it: &Value| has_vector_type(it) && it["nullable"] != true;
             let is_gone = is_required(earlier) && !is_required(&schema[name]);
             ensure!(!is_gone, "the vector `{name}` was dropped meanwhile");
         }
@@ -193,6 +196,33 @@ impl Schemas {
         }
         writeln!(output, "{line}")?;
         Ok(true)
+    }
+
+    /// An import could not give one name two types, nor make it both a path and an attribute.
+    fn note_types(&mut self, schema: &Declarations) -> Result<()> {
+        for (name, declaration) in schema {
+            let paths = meaning(name, declaration).paths.into_iter().filter_map(|(keys, it)| {
+                Some((format!("{name}.{keys}"), format!("a path of {name}: {}", it?).into()))
+            });
+            for (name, now) in paths.chain([(name.clone(), declaration["type"].clone())]) {
+                let earlier = self.types.entry(name.clone()).or_insert(now.clone());
+                let may_change = earlier.as_str().zip(now.as_str()).is_some_and(may_become);
+                ensure!(*earlier == now || may_change, "`{name}` got another type meanwhile");
+                *earlier = now;
+            }
+        }
+        Ok(())
+    }
+
+    /// A vector that has got another model has been dropped in between, and the rows so far have the old one's.
+    fn note_models(&mut self, schema: &Declarations) -> Result<()> {
+        let embedded = BTreeMap::from_iter(embedded_vectors(schema));
+        for vector in meanings(schema).filter(|it| has_vector_type(&schema[&it.name])) {
+            let model = embedded.get(&vector.name).cloned().or(vector.model);
+            let earlier = self.models.entry(vector.name.clone()).or_insert(model.clone());
+            ensure!(*earlier == model, "the vector `{}` got another model meanwhile", vector.name);
+        }
+        Ok(())
     }
 }
 
@@ -206,32 +236,34 @@ fn may_become((earlier, later): (&str, &str)) -> bool {
 
 /// Whether every value in `rows` is one of the type that `schema` gives its attribute.
 fn describes(schema: &Value, rows: &[Row]) -> bool {
-    rows.iter().flatten().all(|(name, value)| match schema[name]["type"].as_str() {
-        Some(type_name) => is_vector(&schema[name]) || is_of_type(type_name, value),
-        None => false,
+    let declared = schema.as_object().into_iter().flatten();
+    let types = BTreeMap::from_iter(declared.map(|(name, it)| (name, type_of(it))));
+    rows.iter().flatten().all(|(name, value)| match (types.get(name), value.get()) {
+        (None, _) => false,
+        (Some(None), json) => json == "[]",
+        (Some(Some(DeclaredType::Sparse)), json) => json.starts_with('{'),
+        (Some(Some(DeclaredType::Multi(..))), json) => json.starts_with("[["),
+        (Some(Some(DeclaredType::Value(it))), json) if it.array => {
+            let elements = serde_json::from_str::<Vec<&RawValue>>(json);
+            elements.is_ok_and(|all| all.iter().all(|each| is_of_type(it.element, each.get())))
+        }
+        (Some(Some(DeclaredType::Value(it))), json) => is_of_type(it.element, json),
+        (Some(Some(DeclaredType::Vector(..) | DeclaredType::UntypedArray)), _) => true,
     })
 }
 
-fn is_of_type(type_name: &str, value: &RawValue) -> bool {
-    let json = value.get();
-    if crate::source::is_packed(type_name) {
-        return json.starts_with(if type_name.starts_with('{') { "{" } else { "[[" });
-    }
-    if let Some(element) = type_name.strip_prefix("[]") {
-        let elements = serde_json::from_str::<Vec<&RawValue>>(json);
-        return elements.is_ok_and(|all| all.iter().all(|it| is_of_type(element, it)));
-    }
+fn is_of_type(scalar_type: ScalarType, json: &str) -> bool {
     let text = json.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
-    match type_name {
-        "json" => true,
-        "bool" => json.parse::<bool>().is_ok(),
-        "int" => json.parse::<i64>().is_ok(),
-        "uint" => json.parse::<u64>().is_ok(),
-        "float" => json.parse::<f64>().is_ok(),
-        "uuid" => text.is_some_and(|it| Uuid::try_parse(it).is_ok()),
-        "datetime" => text.and_then(parse_datetime).is_some(),
-        "bytes" => text.is_some_and(|it| STANDARD.decode(it).is_ok()),
-        _ => text.is_some(),
+    match scalar_type {
+        ScalarType::Json => true,
+        ScalarType::Bool => json.parse::<bool>().is_ok(),
+        ScalarType::Int => json.parse::<i64>().is_ok(),
+        ScalarType::Uint => json.parse::<u64>().is_ok(),
+        ScalarType::Float => json.parse::<f64>().is_ok(),
+        ScalarType::Uuid => text.is_some_and(|it| Uuid::try_parse(it).is_ok()),
+        ScalarType::Datetime => text.and_then(parse_datetime).is_some(),
+        ScalarType::Bytes => text.is_some_and(|it| STANDARD.decode(it).is_ok()),
+        ScalarType::String => text.is_some(),
     }
 }
 
@@ -251,18 +283,15 @@ fn write_rows(rows: &[Row], packing: Option<&Value>, output: &mut impl Write) ->
 
 fn has_narrow_vector(schema: &Value) -> bool {
     let mut attributes = schema.as_object().into_iter().flat_map(|attributes| attributes.values());
-    attributes.any(|it| is_vector(it) && !it["type"].as_str().is_some_and(|it| it.ends_with("f32")))
-}
-
-fn is_vector(attribute: &Value) -> bool {
-    attribute["ann"].is_object() && attribute["ann"]["late_interaction"] != true
+    attributes
+        .any(|it| has_vector_type(it) && !it["type"].as_str().is_some_and(|it| it.ends_with("f32")))
 }
 
 /// The row with each of its vectors as base64 of `f32`.
 fn with_packed_vectors(row: &Row, schema: &Value) -> Result<BTreeMap<String, Box<RawValue>>> {
     let mut packed = BTreeMap::new();
     for (name, &value) in row {
-        let value = if is_vector(&schema[name]) {
+        let value = if has_vector_type(&schema[name]) {
             let elements: Vec<f32> = serde_json::from_str(value.get())?;
             let bytes = Vec::from_iter(elements.iter().flat_map(|element| element.to_le_bytes()));
             to_raw_value(&STANDARD.encode(bytes))?

@@ -1,6 +1,6 @@
 //! Records gathered into batches. A batch names each id once: a later row replaces an earlier.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
 
@@ -9,9 +9,9 @@ use serde_json::Value;
 use serde_json::value::to_raw_value;
 use uuid::Uuid;
 
-use super::preamble::overlay;
 use super::types::Types;
-use crate::source::{Declarations, Record, SCHEMA_KEY};
+use crate::declarations::{meanings, overlay};
+use crate::source::{Declarations, METRIC_KEY, NO_VECTOR, Record, SCHEMA_KEY};
 
 /// Bounds the node's work for one request when rows are tiny.
 const MAX_BATCH_ROWS: usize = 10_000;
@@ -26,8 +26,10 @@ const MAX_REMEMBERED_IDS: usize = 1_000_000;
 pub(super) struct Batch {
     /// Which ones, counting from zero.
     pub span: Range<u64>,
-    /// The schema line that came just before them, and the types of their empty arrays.
+    /// The schema line that came just before them, and the types of their nested lists.
     pub schema: Option<Declarations>,
+    /// See [`METRIC_KEY`].
+    pub dropped_metric: Option<String>,
     /// Whether some column gets its type from them.
     pub gives_type: bool,
     /// How many of them are known to have the id of an earlier row, in any batch.
@@ -142,21 +144,27 @@ pub(super) struct Batcher {
     open: Batch,
     seen: SeenIds,
     pub types: Types,
+    /// The vectors for which a row's [`NO_VECTOR`] is not sent: the namespace is to fill them, or no model makes them.
+    pub unmarked: BTreeSet<String>,
 }
 
 impl Batcher {
     pub fn new(ids: Ids, most_bytes: u64, skipped_rows: u64) -> Self {
-        let (open, seen, types) = Default::default();
-        Self { ids, most_bytes, skipped_rows, open, seen, types }
+        let (open, seen, types, unmarked) = Default::default();
+        Self { ids, most_bytes, skipped_rows, open, seen, types, unmarked }
     }
 
     /// Takes the file's next record. Gives the batch that it closes, if any.
     pub fn add(&mut self, mut record: Record) -> Result<Option<Batch>> {
         if let Some(schema) = record.remove(SCHEMA_KEY) {
+            let metric = record.remove(METRIC_KEY).map(|it| serde_json::from_str(it.get()));
             ensure!(record.is_empty(), "a line with `{SCHEMA_KEY}` may hold nothing else");
             let closed = self.close()?;
             let schema = serde_json::from_str(schema.get()).context("in a schema line")?;
+            self.unmarked
+                .extend(meanings(&schema).filter(|it| it.model.is_some()).map(|it| it.name));
             self.types.declare(self.open.schema.insert(schema));
+            self.open.dropped_metric = metric.transpose()?;
             return Ok(closed);
         }
         let number = self.open.span.end;
@@ -165,6 +173,7 @@ impl Batcher {
             self.open.span.start += 1;
             return Ok(None);
         }
+        record.retain(|name, value| value.get() != NO_VECTOR || !self.unmarked.contains(name));
         let pushed = self
             .ids
             .give(&mut record, number)

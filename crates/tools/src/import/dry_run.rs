@@ -11,7 +11,7 @@ use serde_json::Value;
 use tokio::sync::mpsc;
 
 use super::batch::Batch;
-use super::preamble::{Preamble, body, overlay};
+use super::preamble::{Preamble, body};
 
 /// Stands for a model's length. No declared length is too long for it.
 const UNKNOWN_DIMENSIONS: u32 = MAX_DIMENSIONS as u32;
@@ -39,9 +39,7 @@ pub(super) async fn run(
     }
     while let Some(batch) = batches.recv().await {
         let batch = batch?;
-        if let Some(declared) = &batch.schema {
-            overlay(&mut preamble.of_file, declared)?;
-        }
+        preamble.extend(&batch)?;
         schema = bind(name, schema.as_ref(), &preamble, &batch.rows)
             .with_context(|| format!("in rows {} to {}", batch.span.start + 1, batch.span.end))?;
         rows += batch.span.end - batch.span.start;
@@ -51,7 +49,7 @@ pub(super) async fn run(
 }
 
 /// The schema after a write of `rows`.
-fn bind(
+pub(super) fn bind(
     name: &Name,
     schema: Option<&Arc<Schema>>,
     preamble: &Preamble,

@@ -143,7 +143,9 @@ impl Folder {
         let digest = tokio::task::block_in_place(|| digest_of(&file_of(&self.path, &name)))?;
         let is_own =
             |it: &mut Progress| it.digest == digest && it.life.goes_on_in(&import.metadata);
-        let mut progress = match earlier.take_if(is_own) {
+        let own = earlier.take_if(is_own);
+        import.is_resumed = own.is_some();
+        let mut progress = match own {
             Some(progress) => progress,
             None => self.claim(&name, &import, digest).await?,
         };

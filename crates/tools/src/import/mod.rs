@@ -7,6 +7,7 @@
 //! Large files for a namespace with no rows go as a bulk load instead, which has the same result.
 
 mod batch;
+mod delivery;
 mod dry_run;
 mod load;
 mod many;

@@ -1,5 +1,7 @@
 //! The import of one namespace's rows, wherever they come from.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, anyhow, bail, ensure};
 use freshet_model::Name;
 use serde_json::Value;
@@ -8,9 +10,9 @@ use tokio::sync::mpsc;
 use super::batch::{Batch, Batcher, Ids};
 use super::dry_run;
 use super::parts::Parts;
-use super::preamble::{Preamble, overlay, parse_schema};
+use super::preamble::{Preamble, parse_schema};
 use super::sender::Sender;
-use super::types::is_unknown;
+use crate::declarations::{embedded_vectors, meanings, overlay, type_of};
 use crate::remote::Remote;
 use crate::source::{Declarations, Declared, Records};
 
@@ -65,6 +67,8 @@ pub(super) struct Import<'a> {
     pub is_replacement: bool,
     /// So many rows are passed over.
     pub skip: u64,
+    /// Whether an earlier run has begun it, and so may have declared what the namespace has.
+    pub is_resumed: bool,
     /// See [`Preamble::fixed`].
     pub fixed: Vec<(String, Value)>,
 }
@@ -78,17 +82,31 @@ impl<'a> Import<'a> {
     /// One that takes the place of the namespace's rows and schema, and so owes nothing to them.
     pub fn replacing(remote: &'a Remote, name: &'a Name, options: &'a Options) -> Self {
         let (metadata, fixed) = Default::default();
-        Self { remote, name, options, metadata, is_replacement: true, skip: 0, fixed }
+        Self {
+            remote,
+            name,
+            options,
+            metadata,
+            is_replacement: true,
+            skip: 0,
+            is_resumed: false,
+            fixed,
+        }
     }
 
     pub fn has_rows(&self) -> bool {
         self.metadata["approx_row_count"].as_u64() > Some(0)
     }
 
+    fn has_metric(&self) -> bool {
+        let mut declared = self.metadata["schema"].as_object().into_iter().flat_map(meanings);
+        self.metadata["distance_metric"].is_string() || declared.any(|it| it.metric.is_some())
+    }
+
     /// The attributes that have a type already.
     pub fn typed(&self) -> Declarations {
         let mut typed = self.metadata["schema"].as_object().cloned().unwrap_or_default();
-        typed.retain(|_, declaration| !declaration["type"].as_str().is_some_and(is_unknown));
+        typed.retain(|_, declaration| type_of(declaration).is_some());
         typed
     }
 
@@ -131,11 +149,16 @@ impl<'a> Import<'a> {
                 other["type"]
             );
         }
+        let embedded = BTreeSet::from_iter(embedded_vectors(&existing).map(|(vector, _)| vector));
+        let (has_model, has_metric) = (!embedded.is_empty(), self.has_metric());
         let Declared { all, by_user: given } = self.options.declared(existing)?;
         let batch_bytes = self.options.batch_bytes.unwrap_or(usual_batch_bytes);
         let mut batcher = Batcher::new(ids, batch_bytes, self.skip);
         let mut settled = implied.clone();
-        settled.extend(all.into_iter().filter(|(_, it)| it["type"].is_string()));
+        overlay(&mut settled, &all)?;
+        if self.skip == 0 && !self.is_resumed {
+            batcher.unmarked = embedded;
+        }
         batcher.types.may_cut_times = may_cut_times;
         batcher.types.declare(&settled);
 
@@ -153,6 +176,10 @@ impl<'a> Import<'a> {
             }
         });
         let (metric, fixed) = (self.options.metric.clone(), self.fixed.clone());
-        Ok((Preamble { of_file: implied, given, metric, fixed }, batches))
+        let (of_file, dropped_metric) = (implied, None);
+        Ok((
+            Preamble { of_file, given, metric, dropped_metric, has_metric, has_model, fixed },
+            batches,
+        ))
     }
 }

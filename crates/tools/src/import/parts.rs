@@ -4,13 +4,11 @@ use std::ops::Range;
 
 use anyhow::{Result, bail};
 use freshet_client::Reply;
-use freshet_model::Name;
 use freshet_model::request::LoadRefusal;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::preamble;
-use crate::remote::{Remote, accepted, json_of};
+use crate::remote::{accepted, json_of};
 
 /// What the node has kept of an earlier run is not the start of this input.
 #[derive(Debug, thiserror::Error)]
@@ -70,26 +68,20 @@ impl Parts {
     }
 }
 
-/// Rows that are too much for one request go in halves.
-pub(super) async fn stage(
-    remote: &Remote,
-    name: &Name,
-    Place { id, span, digest }: Place,
-    (start, rows): (&str, &[String]),
-) -> Result<()> {
-    let step =
-        json!({"step": "stage", "id": id, "start": span.start, "end": span.end, "digest": digest});
-    let reply =
-        remote.write(name, preamble::body(&format!(r#"{start},"load":{step}"#), rows)).await?;
-    if reply.status != 413 || rows.len() < 2 {
-        return answer(reply).map(drop);
+impl Place {
+    /// The `load` of a write that stages rows here.
+    pub fn step(&self) -> Value {
+        let Self { id, span, digest } = self;
+        json!({"step": "stage", "id": id, "start": span.start, "end": span.end, "digest": digest})
     }
-    let (first, second) = rows.split_at(rows.len() / 2);
-    let middle = span.start + first.len() as u64;
-    let place = Place { id: id.clone(), span: span.start..middle, digest: None };
-    Box::pin(stage(remote, name, place, (start, first))).await?;
-    Box::pin(stage(remote, name, Place { id, span: middle..span.end, digest }, (start, second)))
-        .await
+
+    /// The places of so many of its first `rows`, and of the rest.
+    pub fn split_at(self, rows: usize) -> (Self, Self) {
+        let Self { id, span, digest } = self;
+        let middle = span.start + rows as u64;
+        let first = Self { id: id.clone(), span: span.start..middle, digest: None };
+        (first, Self { id, span: middle..span.end, digest })
+    }
 }
 
 #[cfg(test)]

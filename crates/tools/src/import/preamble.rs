@@ -3,11 +3,12 @@
 //! Declarations come from the file's format, from its schema lines and from `--schema`. Each
 //! overrides those before it, option by option.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use serde_json::{Value, json};
 
-use crate::source::{Declarations, is_vector_type};
+use super::batch::Batch;
+use crate::declarations::{Declarations, embedded_vectors, has_vector_type, meanings, overlay};
 
 /// Reads `--schema`: JSON, or the name of a file that holds it.
 pub(super) fn parse_schema(text: &str) -> Result<Declarations> {
@@ -21,49 +22,54 @@ pub(super) fn parse_schema(text: &str) -> Result<Declarations> {
     Ok(schema)
 }
 
-/// Puts `over` on top of `base`, in which every declaration is an object.
-pub(super) fn overlay(base: &mut Declarations, over: &Declarations) -> Result<()> {
-    for (name, declaration) in over {
-        let options =
-            if declaration.is_string() { &json!({"type": declaration}) } else { declaration };
-        let options =
-            options.as_object().with_context(|| format!("`{name}` needs a type or an object"))?;
-        // Every batch repeats the schema, and would drop what those before it wrote.
-        ensure!(options.get("drop") != Some(&json!(true)), "drop `{name}` before the import");
-        let target = base.entry(name).or_insert_with(|| json!({}));
-        ensure!(target.is_object(), "`{name}` is not declared by an object");
-        options.iter().for_each(|(option, value)| target[option] = value.clone());
-    }
-    Ok(())
-}
-
 #[derive(Default)]
 pub(super) struct Preamble {
     /// From the format and the schema lines so far.
     pub of_file: Declarations,
     pub given: Declarations,
+    /// From `--metric`.
     pub metric: Option<String>,
+    /// That of the file's vectors which are left out. Those that are made in their place get it.
+    pub dropped_metric: Option<String>,
+    /// The namespace's own, before the import.
+    pub has_metric: bool,
+    pub has_model: bool,
     /// The settings that only the first write can give.
     pub fixed: Vec<(String, Value)>,
 }
 
 impl Preamble {
+    /// Takes in what came before the rows of `batch`.
+    pub fn extend(&mut self, batch: &Batch) -> Result<()> {
+        self.dropped_metric = self.dropped_metric.take().or(batch.dropped_metric.clone());
+        batch.schema.iter().try_for_each(|schema| overlay(&mut self.of_file, schema))
+    }
+
+    /// Whether a write may have to wait for a model.
+    pub fn may_embed(&self) -> bool {
+        let declared = [&self.of_file, &self.given].into_iter().flat_map(embedded_vectors);
+        self.has_model || declared.count() > 0
+    }
+
     /// The start of a write's body, which [`body`] completes.
     pub fn render(&self) -> Result<String> {
         let mut schema = self.of_file.clone();
         overlay(&mut schema, &self.given)?;
         for declaration in schema.values_mut() {
-            if !is_vector_type(declaration) {
-                continue;
+            if has_vector_type(declaration) && declaration["ann"].is_null() {
+                declaration["ann"] = true.into();
             }
-            match &mut declaration["ann"] {
-                // The flag overrides the metric, and no other option.
-                Value::Object(ann) if self.metric.is_some() => drop(ann.remove("distance_metric")),
-                ann if self.metric.is_some() || ann.is_null() => *ann = true.into(),
-                _ => {}
+            // The flag overrides the metric, and no other option.
+            if let (Some(Value::Object(ann)), Some(_)) = (declaration.get_mut("ann"), &self.metric)
+            {
+                ann.remove("distance_metric");
             }
         }
-        let (schema, metric) = (Value::from(schema), json!(self.metric));
+        let is_undecided =
+            |_: &&String| !self.has_metric && meanings(&schema).all(|it| it.metric.is_none());
+        let metric =
+            json!(self.metric.as_ref().or(self.dropped_metric.as_ref().filter(is_undecided)));
+        let schema = Value::from(schema);
         let fixed =
             String::from_iter(self.fixed.iter().map(|(name, it)| format!(r#""{name}":{it},"#)));
         Ok(format!(

@@ -10,9 +10,10 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::batch::Batch;
-use super::parts::{self, Parts, Place};
-use super::preamble::{self, Preamble, overlay};
-use crate::remote::{Remote, accepted};
+use super::delivery::Delivery;
+use super::parts::{Parts, Place};
+use super::preamble::Preamble;
+use crate::remote::Remote;
 
 /// A node allows any body this long. Batches that share a narrow link for longer could all be refused.
 const TIME_IN_FLIGHT: Duration = Duration::from_secs(15);
@@ -23,7 +24,7 @@ const FIRST_CONCURRENCY_OF_LOAD: usize = 8;
 
 pub(super) struct Sender {
     remote: Remote,
-    name: Name,
+    delivery: Arc<Delivery>,
     preamble: Preamble,
     batches: mpsc::Receiver<Result<Batch>>,
     /// Set if the batches are the parts of a bulk load.
@@ -54,8 +55,8 @@ impl Sender {
         let first = if parts.is_some() { FIRST_CONCURRENCY_OF_LOAD } else { usize::MAX };
         Self {
             slowed: (remote.resends(), 0),
+            delivery: Arc::new(Delivery::new(remote.clone(), name)),
             remote,
-            name,
             preamble,
             batches,
             parts,
@@ -80,10 +81,10 @@ impl Sender {
             Err(error) => return self.wait_until_at_most(0).await.and(Err(error)),
         };
         // A write that settles types goes alone, so that they do not depend on a race.
-        let alone =
-            std::mem::take(&mut self.is_first) || batch.schema.is_some() || batch.gives_type;
-        if let Some(schema) = &batch.schema {
-            overlay(&mut self.preamble.of_file, schema)?;
+        let alone = self.is_first || batch.schema.is_some() || batch.gives_type;
+        self.preamble.extend(&batch)?;
+        if std::mem::take(&mut self.is_first) && self.preamble.may_embed() {
+            self.delivery.start_small();
         }
         let start = self.preamble.render()?;
         let place = self.parts.as_mut().map(|it| it.place(&start, &batch.rows)).transpose()?;
@@ -111,13 +112,10 @@ impl Sender {
     }
 
     fn start(&mut self, batch: Arc<Batch>, start: String, place: Option<Place>) {
-        let (remote, name, sent) = (self.remote.clone(), self.name.clone(), batch.clone());
+        let (delivery, sent) = (self.delivery.clone(), batch.clone());
         let (bytes, began) = (self.bytes_with(&batch), Instant::now());
         let task = tokio::spawn(async move {
-            match place {
-                Some(place) => parts::stage(&remote, &name, place, (&start, &sent.rows)).await?,
-                None => write(&remote, &name, &start, &sent.rows).await?,
-            }
+            delivery.send(place, &start, &sent.rows).await?;
             Ok((bytes as f64 * TIME_IN_FLIGHT.div_duration_f64(began.elapsed())) as u64)
         });
         self.in_flight.push_back((batch, task));
@@ -164,16 +162,4 @@ impl Drop for Sender {
         // An import that begins again must not share its link with the parts of the last attempt.
         self.in_flight.iter().filter(|_| self.parts.is_some()).for_each(|(_, task)| task.abort());
     }
-}
-
-/// Rows that are too much for one request go in halves.
-async fn write(remote: &Remote, name: &Name, start: &str, rows: &[String]) -> Result<()> {
-    let reply = remote.write(name, preamble::body(start, rows)).await?;
-    if reply.status != 413 || rows.len() < 2 {
-        return accepted(reply).map(drop);
-    }
-    for half in rows.chunks(rows.len().div_ceil(2)) {
-        Box::pin(write(remote, name, start, half)).await?;
-    }
-    Ok(())
 }

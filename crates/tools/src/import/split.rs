@@ -17,9 +17,9 @@ use serde_json::Value;
 
 use super::batch::Ids;
 use super::one::Rows;
-use super::preamble::overlay;
-use super::shared_types::{Seen, fits, has_uuid, without_vectors};
-use crate::source::{Declarations, Record, SCHEMA_KEY, is_vector};
+use super::shared_types::{Seen, fits, has_uuid};
+use crate::declarations::{embedded_vectors, has_vector_type, meaning, overlay, type_of};
+use crate::source::{Declarations, Record, SCHEMA_KEY};
 
 /// What all the namespaces hold in memory together, and what one does.
 const BUFFER_BYTES: usize = 64 << 20;
@@ -27,7 +27,7 @@ const EXTENT_BYTES: usize = 1 << 20;
 
 pub(super) struct Split {
     implied: Declarations,
-    /// The types on which the namespaces that exist agree.
+    /// The types of the namespaces that exist, or null where they disagree.
     existing: Declarations,
     seen: Seen,
     has_guessed_ids: bool,
@@ -102,13 +102,21 @@ impl Split {
                 serde_json::from_str(line[SCHEMA_KEY].get()).context("in a schema line")?;
             overlay(&mut declared, &schema)?;
         }
-        let mut shared = self.seen.declarations(&without_vectors(&existing));
-        shared.retain(|name, _| {
-            !["id", VECTOR].contains(&name.as_str())
-                && !self.implied.get(name).is_some_and(is_vector)
-                && !declared.get(name).is_some_and(|it| is_vector(it) || it["type"].is_string())
-        });
-        self.implied.extend(shared);
+        for name in self.seen.names() {
+            let is_vector = |it: &Value| meaning(name, it).is_vector();
+            let is_settled = name == VECTOR
+                || self.implied.get(name).is_some_and(is_vector)
+                || declared.get(name).is_some_and(|it| is_vector(it) || type_of(it).is_some())
+                || embedded_vectors(&declared).any(|(vector, _)| vector == *name);
+            let shared = match existing.get(name) {
+                _ if is_settled => None,
+                Some(it) if it.is_null() || name == "id" || has_vector_type(it) => None,
+                Some(it) => Some(it.clone()),
+                None if self.implied.contains_key(name) => None,
+                None => self.seen.declaration(name)?,
+            };
+            self.implied.extend(shared.map(|it| (name.clone(), it)));
+        }
         self.existing = existing;
         self.existing.retain(|name, _| declared.get(name).is_none_or(|it| it["type"].is_null()));
         Ok(())

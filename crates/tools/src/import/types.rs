@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use freshet_api::UNKNOWN_TYPE;
-use serde_json::value::RawValue;
+use freshet_model::ScalarType;
+use freshet_model::request::{DeclaredType, VECTOR};
 
-use crate::source::{Declarations, Record, significant_digits};
+use crate::declarations::{meanings, type_of};
+use crate::source::{Declarations, Record, is_nested, significant_digits};
 
 /// A float holds every integer that is shorter than this.
 const ROUNDED_DIGITS: usize = 16;
@@ -22,6 +23,7 @@ pub(super) struct Types {
     pub may_cut_times: bool,
     /// The columns that are declared, or have had a value that gives them a type.
     typed: BTreeSet<String>,
+    vectors: BTreeSet<String>,
     floats: BTreeSet<String>,
     datetimes: BTreeSet<String>,
     /// These keep every digit.
@@ -32,46 +34,37 @@ pub(super) struct Types {
     counted_time: Option<(String, u64)>,
     /// For each column, the first number that a float would round, and its row.
     long_numbers: BTreeMap<String, (String, u64)>,
-    /// The columns that have had only empty arrays.
-    empty_arrays: BTreeSet<String>,
-    /// The columns of arrays that nobody has declared, each with the type of its first element.
-    inferred_arrays: BTreeMap<String, &'static str>,
-    /// Those of them that have an empty array too.
-    to_declare: BTreeSet<String>,
+    /// The columns that have begun with nested lists. A node infers nothing from those.
+    to_declare: Declarations,
 }
 
 impl Types {
     /// Takes in declarations, each of which is a type or an object.
     pub fn declare(&mut self, declarations: &Declarations) {
+        self.vectors.extend(meanings(declarations).filter(|it| it.uses_metric()).map(|it| it.name));
         for (name, declaration) in declarations {
-            let declared = declaration.as_str().or(declaration["type"].as_str());
-            let Some(declared) = declared.filter(|it| !is_unknown(it)) else {
-                continue;
-            };
-            self.has_uuid_ids |= name == "id" && declared == "uuid";
-            self.floats.extend(declared.ends_with("float").then(|| name.clone()));
-            self.jsons.extend(
-                (declared == "json" || crate::source::is_packed(declared)).then(|| name.clone()),
-            );
+            let Some(declared) = type_of(declaration) else { continue };
             // The namespace and `--schema` come first here, and override the file's schema lines.
-            if self.typed.insert(name.clone()) && declared.ends_with("datetime") {
-                self.datetimes.insert(name.clone());
-            }
-            self.inferred_arrays.remove(name);
+            let is_first = self.typed.insert(name.clone());
+            let columns = match declared {
+                DeclaredType::Value(it) => match it.element {
+                    ScalarType::Float => Some(&mut self.floats),
+                    ScalarType::Json => Some(&mut self.jsons),
+                    ScalarType::Datetime if is_first => Some(&mut self.datetimes),
+                    other => {
+                        self.has_uuid_ids |= name == "id" && other == ScalarType::Uuid;
+                        None
+                    }
+                },
+                other => other.is_packed().then_some(&mut self.jsons),
+            };
+            columns.map(|it| it.insert(name.clone()));
         }
     }
 
-    /// The declarations that the empty arrays so far need. The row that showed an array's type may not
-    /// reach the node with them: a later row can replace it, and a batch can be split.
+    /// The declarations that the rows since the last call need.
     pub fn take_declarations(&mut self) -> Declarations {
-        let mut declarations = Declarations::new();
-        for name in std::mem::take(&mut self.to_declare) {
-            if let Some(element) = self.inferred_arrays.remove(&name) {
-                let element = if self.floats.contains(&name) { "float" } else { element };
-                declarations.insert(name, format!("[]{element}").into());
-            }
-        }
-        declarations
+        std::mem::take(&mut self.to_declare)
     }
 
     /// Takes in the row with this `number`, and says whether it gives some column its type.
@@ -82,8 +75,10 @@ impl Types {
             if self.jsons.contains(name) {
                 continue;
             }
-            // Empty arrays before it need no declaration, since `json` takes them in.
             if !self.typed.contains(name) && is_nested(value) {
+                if value.starts_with('[') && !is_special(name) && !self.vectors.contains(name) {
+                    self.to_declare.insert(name.clone(), ScalarType::Json.name().into());
+                }
                 self.jsons.insert(name.clone());
                 gives_type |= self.typed.insert(name.clone());
                 continue;
@@ -98,19 +93,7 @@ impl Types {
             if !self.may_cut_times && self.datetimes.contains(name) && has_fine_time(value) {
                 self.fine_time.get_or_insert_with(|| (name.clone(), number));
             }
-            if elements.is_empty() && self.inferred_arrays.contains_key(name) {
-                self.to_declare.insert(name.clone());
-            }
-            if self.typed.contains(name) || value == "null" {
-                continue;
-            }
-            if elements.is_empty() {
-                self.empty_arrays.insert(name.clone());
-            } else {
-                self.to_declare.extend(self.empty_arrays.take(name));
-                if value.starts_with('[') {
-                    self.inferred_arrays.insert(name.clone(), type_of_first(elements));
-                }
+            if !self.typed.contains(name) && value != "null" && !elements.is_empty() {
                 gives_type |= self.typed.insert(name.clone());
             }
         }
@@ -148,19 +131,9 @@ impl Types {
     }
 }
 
-/// Whether the first real value has yet to settle this type.
-pub(super) fn is_unknown(type_name: &str) -> bool {
-    type_name.trim_start_matches("[]") == UNKNOWN_TYPE
-}
-
-/// Whether a value is an object, or an array that holds objects or arrays.
-pub(super) fn is_nested(json: &str) -> bool {
-    let starts_nested = |it: &&RawValue| it.get().starts_with(['{', '[']);
-    let elements = || serde_json::from_str::<Vec<&RawValue>>(json).unwrap_or_default();
-    json.starts_with('{')
-        || json
-            .strip_prefix('[')
-            .is_some_and(|it| it.contains(['{', '[']) && elements().iter().any(starts_nested))
+/// Whether a node infers no ordinary attribute for this name.
+fn is_special(name: &str) -> bool {
+    ["id", VECTOR].contains(&name)
 }
 
 /// Whether the nearest float has other digits than `number`.
@@ -196,12 +169,4 @@ fn has_fine_time(json: &str) -> bool {
     json.split(['.', ',']).skip(1).any(|fraction| {
         fraction.bytes().take_while(u8::is_ascii_digit).skip(3).any(|digit| digit != b'0')
     })
-}
-
-fn type_of_first(elements: &str) -> &'static str {
-    match elements.as_bytes() {
-        [b'"', ..] => "string",
-        [b't' | b'f', ..] => "bool",
-        _ => "int",
-    }
 }

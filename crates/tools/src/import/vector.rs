@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use freshet_model::request::VECTOR;
 use serde_json::value::RawValue;
 
-use super::preamble::overlay;
-use crate::source::{Declarations, Record, Records, SCHEMA_KEY, is_vector};
+use crate::declarations::{embedded_vectors, meanings, overlay};
+use crate::source::{Declarations, Record, Records, SCHEMA_KEY};
 
 /// A list of so many floats is taken for an embedding even if no metric was given.
 const MIN_EMBEDDING_LENGTH: usize = 32;
@@ -39,7 +39,10 @@ impl Start {
 
     fn has_vector(&self, declared: &Declarations, implied: &Declarations) -> bool {
         self.row.as_ref().is_some_and(|row| row.contains_key(VECTOR))
-            || [declared, implied, &self.schema].iter().flat_map(|it| it.values()).any(is_vector)
+            || [declared, implied, &self.schema]
+                .into_iter()
+                .flat_map(meanings)
+                .any(|it| it.is_vector())
     }
 
     /// Makes `records` fail where a column's first value is an embedding, if there is no vector.
@@ -90,7 +93,15 @@ impl Start {
         let Some(row) = self.row.as_ref().filter(|_| !self.has_vector(declared, implied)) else {
             return Ok(None);
         };
+        let mut embedded = [declared, &self.schema].into_iter().flat_map(embedded_vectors);
+        let is_brought = |name: &String| row.get(name).is_some_and(|it| floats_in(it) > 0);
+        if let Some((name, _)) = embedded.find(|(name, _)| has_metric && is_brought(name)) {
+            return Ok(Some(name));
+        }
         let typed = BTreeSet::from_iter(typed_names(declared).chain(typed_names(&self.schema)));
+        // A multi-vector or an embedded text explains the flag, which then says nothing of any list.
+        let mut all = [declared, &self.schema].into_iter().flat_map(meanings);
+        let has_metric = has_metric && !all.any(|it| it.uses_metric());
         let min_length = if has_metric { 1 } else { MIN_EMBEDDING_LENGTH };
         let lists = row
             .iter()
@@ -103,8 +114,8 @@ impl Start {
                  --vector-column, or leave --metric out"
             ),
             ([first, ..], false) => bail!(
-                "`{first}` looks like a vector: give --metric to search by it, or declare it as \
-                 `[]float` with --schema"
+                "`{first}` looks like a vector: give --metric to search by it, and --vector-column \
+                 if there are others, or declare it as `[]float` with --schema"
             ),
             (several, true) => {
                 bail!(
@@ -118,7 +129,7 @@ impl Start {
 
 fn typed_names(declarations: &Declarations) -> impl Iterator<Item = String> {
     let typed = declarations.iter().filter(|(_, it)| it.is_string() || it["type"].is_string());
-    typed.map(|(name, _)| name.clone())
+    typed.map(|(name, _)| name.clone()).chain(embedded_vectors(declarations).map(|(name, _)| name))
 }
 
 fn is_blank(value: &RawValue) -> bool {

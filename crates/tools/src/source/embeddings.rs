@@ -1,61 +1,97 @@
-//! An export has its vectors as they were, null ones included. A node embeds any upsert that has a text and no
-//! vector, so an import declares `embed` only after the rows, by the export's last line.
+//! An export has its vectors as they were, null ones included, and its schema names the models that made them.
+//!
+//! An import declares those before any row. So the node refuses to mix two models, and embeds what others write
+//! meanwhile. It would also embed each row that has a text and no vector, so such a row is made to ask for none.
+
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use serde_json::value::to_raw_value;
+use serde_json::value::{RawValue, to_raw_value};
 
 use super::record::{Declarations, Record, SCHEMA_KEY};
+use crate::declarations::{embeds_of, is_same_vector};
 
-/// Takes `embed` out of a schema line, and says whether there was any. A vector that is `dropped` is to be made anew,
-/// so its own stays. The user's schema, which is `given`, must name no other model for any of the rest.
-pub(super) fn put_off_embedding(
-    record: &mut Record,
-    dropped: &[String],
-    given: &Declarations,
-) -> Result<bool> {
-    let Some(line) = record.get_mut(SCHEMA_KEY) else { return Ok(false) };
-    let mut schema: Declarations = serde_json::from_str(line.get()).context("in a schema line")?;
-    let mut has_any = false;
-    for (text, options) in &mut schema {
-        let embeds = embeds_of(options);
-        let Some(options) = options.as_object_mut().filter(|_| !embeds.is_empty()) else {
-            continue;
-        };
-        let is_dropped = |it: &Value| dropped.iter().any(|name| it["attribute"] == **name);
-        let (kept, later): (Vec<_>, Vec<_>) = embeds.into_iter().partition(is_dropped);
-        let wanted = given.get(text).map(embeds_of).unwrap_or_default();
-        later.iter().try_for_each(|embed| check_same_model(text, embed, &wanted))?;
-        has_any |= !later.is_empty();
-        match kept.is_empty() {
-            true => options.remove("embed"),
-            false => options.insert("embed".into(), kept.into()),
-        };
-    }
-    if has_any {
-        *line = to_raw_value(&schema)?;
-    }
-    Ok(has_any)
+/// In the place of an embedded vector that is to stay null.
+pub(crate) const NO_VECTOR: &str = r#"["Embed",null]"#;
+
+/// The embeddings of an export, as its schema lines so far have them.
+pub(super) struct Embeddings {
+    dropped: Vec<String>,
+    /// The user's schema.
+    given: Declarations,
+    /// For each embedded text, the vectors that come from the file alone.
+    exported: BTreeMap<String, Vec<String>>,
 }
 
-fn embeds_of(declaration: &Value) -> Vec<Value> {
-    match &declaration["embed"] {
-        Value::Null => Vec::new(),
-        Value::Array(several) => several.clone(),
-        one => vec![one.clone()],
+impl Embeddings {
+    pub fn new(dropped: Vec<String>, given: Declarations) -> Self {
+        Self { dropped, given, exported: BTreeMap::new() }
     }
-}
 
-/// The file's vectors would otherwise pass for the other model's.
-fn check_same_model(text: &str, embed: &Value, wanted: &[Value]) -> Result<()> {
-    let read = |it: &Value| {
-        let vector = it["attribute"].as_str().map_or_else(|| format!("embed_{text}"), String::from);
-        (vector, it.get("model").unwrap_or(it).clone())
-    };
-    let (vector, model) = read(embed);
-    ensure!(
-        wanted.iter().map(read).all(|it| it.0 != vector || it.1 == model),
-        "the file's `{vector}` was made by {model}: to have another model make it, add --drop-column {vector}"
-    );
-    Ok(())
+    /// Takes in the export's next schema line or row, and changes it as need be.
+    pub fn adjust(&mut self, record: &mut Record) -> Result<()> {
+        if let Some(line) = record.get_mut(SCHEMA_KEY) {
+            let mut schema: Declarations =
+                serde_json::from_str(line.get()).context("in a schema line")?;
+            for text in Vec::from_iter(schema.keys().cloned()) {
+                self.adjust_text(&text, &mut schema)?;
+            }
+            *line = to_raw_value(&schema)?;
+            return Ok(());
+        }
+        let has = |row: &Record, name: &str| row.get(name).is_some_and(|it| it.get() != "null");
+        for (text, vectors) in &self.exported {
+            for vector in vectors {
+                if has(record, text) && !has(record, vector) {
+                    record.insert(vector.clone(), RawValue::from_string(NO_VECTOR.into())?);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn adjust_text(&mut self, text: &str, schema: &mut Declarations) -> Result<()> {
+        let embeds = embeds_of(text, &schema[text]["embed"]);
+        if embeds.is_empty() && (self.exported.remove(text).is_none() || !schema[text].is_object())
+        {
+            return Ok(());
+        }
+        let wanted = self.given.get(text).and_then(|it| it.get("embed"));
+        let wanted = wanted.map(|it| embeds_of(text, it));
+        let is_off = wanted.as_ref().is_some_and(Vec::is_empty) || self.is_dropped(text);
+        let (mut kept, mut exported) = (Vec::new(), Vec::new());
+        for (written, embed) in embeds {
+            let (vector, model) = (embed.vector_name(text), &embed.model);
+            if self.is_dropped(&vector) {
+                // It is made anew, by the user's models if there are any.
+                kept.extend(wanted.is_none().then_some(written));
+                continue;
+            }
+            let same = wanted.iter().flatten().find(|(_, it)| is_same_vector(text, &embed, it));
+            ensure!(
+                same.is_none_or(|(_, it)| it.model == *model),
+                "the file's `{vector}` was made by `{model}`: to have another model make it, add --drop-column {vector}"
+            );
+            match schema.get_mut(&vector) {
+                Some(Value::Object(options)) if is_off => {
+                    options.insert("model".into(), model.as_str().into());
+                }
+                _ => exported.extend(same.is_none().then_some(vector)),
+            }
+            kept.push(written);
+        }
+        // A null ends the embeddings of earlier lines, as the namespace did while it was exported.
+        schema[text]["embed"] = if kept.is_empty() { Value::Null } else { kept.into() };
+        if !schema[text]["embed"].is_null() {
+            let all = self.exported.entry(text.into()).or_default();
+            exported.retain(|vector| !all.contains(vector));
+            all.extend(exported);
+        }
+        Ok(())
+    }
+
+    fn is_dropped(&self, name: &str) -> bool {
+        self.dropped.iter().any(|it| it == name)
+    }
 }

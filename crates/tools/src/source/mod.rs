@@ -19,17 +19,19 @@ use indicatif::ProgressBar;
 use serde_json::value::to_raw_value;
 
 use self::ahead::ahead;
+pub(crate) use self::embeddings::NO_VECTOR;
 use self::files::{File, Format};
 pub use self::npy::Npy;
 use self::partition::Partition;
 pub(crate) use self::record::{
-    Declarations, Declared, EXPORT_FAILED, EXPORT_KEY, ExportMark, Record, Records, SCHEMA_KEY,
-    Source, is_packed, is_vector, is_vector_type, significant_digits, vector_declaration,
+    Declarations, Declared, EXPORT_FAILED, EXPORT_KEY, ExportMark, METRIC_KEY, Record, Records,
+    SCHEMA_KEY, Source, is_nested, significant_digits, vector_declaration,
 };
 use self::record::{
     Reader, check_columns, check_is_plain_file, encode_vector, reading, record_bytes,
     repeated_column,
 };
+use crate::declarations::meanings;
 
 /// The flags that say what to read.
 #[derive(clap::Args)]
@@ -189,7 +191,7 @@ impl Input {
         );
         let vectors = self.vector_names();
         match format {
-            Format::Ndjson => ndjson::survey(&paths, &dropped, &declared.by_user, self.flatten),
+            Format::Ndjson => ndjson::survey(&paths, &dropped, declared, self.flatten),
             Format::Csv => {
                 csv::survey(&paths, &self.dialect, declared, &self.id_column, &vectors, &dropped)
             }
@@ -268,7 +270,7 @@ impl Input {
 
 /// The schema lines and the rows that `freshet export` wrote.
 pub(crate) fn open_export(path: &Path) -> Result<Records> {
-    (ndjson::survey(&[path], &[], &Declarations::new(), false)?.open)(path, &ProgressBar::hidden())
+    (ndjson::survey(&[path], &[], &Declared::default(), false)?.open)(path, &ProgressBar::hidden())
 }
 
 /// Gives a row the values of its file's `partition`. Takes what is `dropped` out of a row or a schema line.
@@ -280,8 +282,13 @@ fn complete(mut record: Record, partition: &mut Partition, dropped: &[String]) -
         if kept.get("id").is_some_and(|id| id.is_object()) {
             partition.keep_only_inner();
         }
+        let metric =
+            meanings(&kept).filter(|it| dropped.contains(&it.name)).find_map(|it| it.metric);
         kept.retain(|name, _| !dropped.contains(name));
         *schema = to_raw_value(&kept)?;
+        if let Some(metric) = metric {
+            record.insert(METRIC_KEY.into(), to_raw_value(metric.name())?);
+        }
         return Ok(record);
     }
     partition.give(&mut record, dropped)?;

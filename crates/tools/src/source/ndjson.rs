@@ -1,17 +1,19 @@
 //! JSON objects: one on each line, or all in one array.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, Cursor, Read};
 use std::path::Path;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 
-use super::embeddings::put_off_embedding;
+use super::embeddings::Embeddings;
 use super::files::{Text, buffered, open_text};
 use super::record::{
-    Declarations, EXPORT_FAILED, EXPORT_KEY, ExportMark, Reader, Record, SCHEMA_KEY, no_column,
-    reading, repeated_column,
+    Declarations, Declared, EXPORT_FAILED, EXPORT_KEY, ExportMark, Reader, Record, SCHEMA_KEY,
+    is_nested, no_column, reading, repeated_column,
 };
 
 /// Twice the longest write that a node takes by default. A longer line is a file of some other kind.
@@ -27,7 +29,7 @@ const BYTE_ORDER_MARK: &str = "\u{feff}";
 pub(super) fn survey(
     paths: &[&Path],
     dropped: &[String],
-    given: &Declarations,
+    declared: &Declared,
     flattens: bool,
 ) -> Result<Reader> {
     for path in paths {
@@ -40,7 +42,9 @@ pub(super) fn survey(
         };
         check().with_context(|| reading(path))?;
     }
-    let (dropped, given, is_alone) = (dropped.to_vec(), given.clone(), paths.len() == 1);
+    let (dropped, given, is_alone) = (dropped.to_vec(), declared.by_user.clone(), paths.len() == 1);
+    // A schema line holds for the files after its own too.
+    let whole = Arc::new(Mutex::new(BTreeSet::from_iter(declared.all.keys().cloned())));
     Ok(Reader::new(Declarations::new(), move |path, bar| {
         let (mut input, dropped) = (open_text(path, bar)?, dropped.clone());
         let is_empty = is_alone && input.fill_buf()?.is_empty();
@@ -48,24 +52,37 @@ pub(super) fn survey(
         if is_pipe(path)? && !dropped.is_empty() {
             input = check_start_of_pipe(input, &dropped)?;
         }
-        Ok(Box::new(checking_exports(objects(input)?, dropped.clone(), given.clone()).map(
-            move |object| {
-                let record =
-                    flatten(object?, flattens, &mut |name| dropped.iter().all(|it| it != name))?;
-                check_none_is_inside(&record, &dropped).map(|()| record)
-            },
-        )))
+        let (embeddings, whole) = (Embeddings::new(dropped.clone(), given.clone()), whole.clone());
+        Ok(Box::new(checking_exports(objects(input)?, embeddings).map(move |object| {
+            let (object, mut whole) = (object?, whole.lock().expect("no holder panics"));
+            whole.extend(declared_by(&object).into_iter().map(|(name, _)| name));
+            // A column that is declared would be left null if it were taken apart.
+            let opens = |name: &str| flattens && !whole.contains(name);
+            let record = flatten(object, &opens, &mut |name| dropped.iter().all(|it| it != name))?;
+            check_none_is_inside(&record, &dropped, flattens).map(|()| record)
+        })))
     }))
 }
 
-/// An object is kept whole, and so would let in a field that was to stay out.
-fn check_none_is_inside(record: &Record, dropped: &[String]) -> Result<()> {
+/// What `record` declares, if it is a schema line.
+fn declared_by(record: &Record) -> Declarations {
+    record.get(SCHEMA_KEY).and_then(|it| serde_json::from_str(it.get()).ok()).unwrap_or_default()
+}
+
+/// A value that is kept whole would let in a field that was to stay out.
+fn check_none_is_inside(record: &Record, dropped: &[String], flattens: bool) -> Result<()> {
     for name in dropped {
-        let mut around = name.match_indices('.').filter_map(|(end, _)| record.get(&name[..end]));
-        ensure!(
-            !around.any(|it| it.get().starts_with('{')),
-            "to drop the field `{name}`, give --flatten"
-        );
+        for whole in name.match_indices('.').map(|(end, _)| &name[..end]) {
+            let Some(value) = record.get(whole).filter(|it| is_nested(it.get())) else { continue };
+            ensure!(
+                flattens || value.get().starts_with('['),
+                "to drop the field `{name}`, give --flatten"
+            );
+            bail!(
+                "cannot drop the field `{name}`: `{whole}` is a list or is declared, so it is kept \
+                 whole. Drop all of it, or take the field out of the file"
+            );
+        }
     }
     Ok(())
 }
@@ -73,12 +90,11 @@ fn check_none_is_inside(record: &Record, dropped: &[String]) -> Result<()> {
 /// Takes the marks out of `objects`, and fails unless each export among them is whole.
 fn checking_exports(
     mut objects: impl Iterator<Item = Result<Record>>,
-    dropped: Vec<String>,
-    given: Declarations,
+    mut embeddings: Embeddings,
 ) -> impl Iterator<Item = Result<Record>> {
     const STOPPED: &str = "the file is incomplete: its export was stopped, or it was cut short";
     // The rows so far of an export that has not ended.
-    let (mut rows, mut owes_embedding) = (None::<u64>, false);
+    let mut rows = None::<u64>;
     let mut next = move || {
         while let Some(mut record) = objects.next().transpose()? {
             let mark = record.remove(EXPORT_KEY).map(|it| serde_json::from_str(it.get()));
@@ -90,15 +106,16 @@ fn checking_exports(
                         "the file lacks its first line, or has other than the {exported} rows that were \
                          exported: if that is meant, remove `{EXPORT_KEY}` from its first and last lines"
                     );
-                    // It only repeats the schema, unless it settles a namespace without rows, or brings its `embed`.
-                    if !std::mem::take(&mut owes_embedding) && exported > 0 {
+                    // It only repeats the schema, unless it settles a namespace without rows.
+                    if exported > 0 {
                         continue;
                     }
+                    embeddings.adjust(&mut record)?;
                 }
                 None => rows = rows.map(|it| it + u64::from(!record.contains_key(SCHEMA_KEY))),
             }
             if rows.is_some() {
-                owes_embedding |= put_off_embedding(&mut record, &dropped, &given)?;
+                embeddings.adjust(&mut record)?;
             }
             return Ok(Some(record));
         }
@@ -160,11 +177,11 @@ fn peek(input: &mut impl BufRead) -> Result<Option<u8>> {
     Ok(input.fill_buf()?.first().copied())
 }
 
-/// Gives each field of an inner object a column of its own, if that `is_allowed`. `keeps` is asked about every
-/// column and every field.
+/// Gives each field of an inner object a column of its own, if it `opens` that object. `keeps` is asked about
+/// every column and every field.
 fn flatten(
     record: Record,
-    is_allowed: bool,
+    opens: &dyn Fn(&str) -> bool,
     keeps: &mut dyn FnMut(&str) -> bool,
 ) -> Result<Record> {
     let mut flat = Record::new();
@@ -173,7 +190,7 @@ fn flatten(
         if !keeps(&name) {
             continue;
         }
-        if !is_allowed || name == SCHEMA_KEY || !value.get().starts_with('{') {
+        if name == SCHEMA_KEY || !value.get().starts_with('{') || !opens(&name) {
             ensure!(!flat.contains_key(&name), repeated_column(&name));
             flat.insert(name, value);
             continue;
@@ -240,9 +257,8 @@ fn find_missing(input: impl BufRead, names: &[String]) -> Result<Option<&String>
     while !unseen.is_empty()
         && let Some(record) = objects.next().transpose()?
     {
-        let schema = record.get(SCHEMA_KEY).and_then(|it| serde_json::from_str(it.get()).ok());
-        let schema: Declarations = schema.unwrap_or_default();
-        flatten(record, true, &mut |seen| {
+        let schema = declared_by(&record);
+        flatten(record, &|_| true, &mut |seen| {
             unseen.retain(|name| *name != seen && !schema.contains_key(*name));
             names.iter().all(|name| name != seen)
         })?;

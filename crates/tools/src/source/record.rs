@@ -7,11 +7,16 @@ use anyhow::{Result, anyhow, ensure};
 use base64::Engine;
 use freshet_model::request::base64_engine;
 use indicatif::ProgressBar;
+use serde_json::Value;
 use serde_json::value::RawValue;
-use serde_json::{Map, Value};
+
+pub(crate) use crate::declarations::Declarations;
 
 /// A record with this key is a schema. No attribute's name may start with `$`.
 pub(crate) const SCHEMA_KEY: &str = "$schema";
+
+/// Beside it, the metric of the vectors that have been taken out of that schema.
+pub(crate) const METRIC_KEY: &str = "$distance_metric";
 
 /// The last line of an export that failed. It is not JSON, so nothing takes that file for a whole one.
 pub(crate) const EXPORT_FAILED: &str = "The export failed here, and this file is incomplete.";
@@ -24,10 +29,8 @@ pub(super) fn record_bytes(record: &Record) -> usize {
     record.values().map(|value| value.get().len()).sum()
 }
 
-/// Declarations by attribute, as the API takes them.
-pub(crate) type Declarations = Map<String, Value>;
-
 /// What is said of the columns before the file is read.
+#[derive(Clone, Default)]
 pub(crate) struct Declared {
     /// By the user, or else by the namespace, whose types may be an earlier import's guesses.
     pub all: Declarations,
@@ -70,23 +73,6 @@ pub(crate) fn vector_declaration() -> Value {
     serde_json::json!({"ann": true})
 }
 
-pub(crate) fn is_vector_type(declaration: &Value) -> bool {
-    declaration["type"]
-        .as_str()
-        .is_some_and(|name| name.starts_with('[') && !name.starts_with("[]"))
-}
-
-pub(crate) fn is_vector(declaration: &Value) -> bool {
-    let has_ann = !matches!(declaration["ann"], Value::Null | Value::Bool(false));
-    // A multi-vector has that too, but travels as nested lists.
-    is_vector_type(declaration) || has_ann && !declaration["type"].as_str().is_some_and(is_packed)
-}
-
-/// Whether it names a sparse vector or a multi-vector.
-pub(crate) fn is_packed(type_name: &str) -> bool {
-    type_name == "{}f16" || type_name.starts_with("[][")
-}
-
 pub(super) fn encode_vector(elements: &[f32]) -> Result<Box<RawValue>> {
     let bytes = Vec::from_iter(elements.iter().map(|element| element.to_le_bytes()));
     let mut text = String::with_capacity(size_of_val(elements).div_ceil(3) * 4 + 2);
@@ -125,6 +111,16 @@ pub(super) fn check_is_plain_file(path: &Path) -> Result<()> {
     let is_file = path != "-" && path.metadata()?.is_file();
     ensure!(is_file, "{} is read twice, so it cannot be a pipe", path.display());
     Ok(())
+}
+
+/// Whether a value is an object, or an array that holds objects or arrays.
+pub(crate) fn is_nested(json: &str) -> bool {
+    let starts_nested = |it: &&RawValue| it.get().starts_with(['{', '[']);
+    let elements = || serde_json::from_str::<Vec<&RawValue>>(json).unwrap_or_default();
+    json.starts_with('{')
+        || json
+            .strip_prefix('[')
+            .is_some_and(|it| it.contains(['{', '[']) && elements().iter().any(starts_nested))
 }
 
 /// Those of a number in decimal, which may have an exponent.

@@ -28,9 +28,10 @@ use self::nested::is_repeated;
 use self::pages::WithoutEmptyPages;
 use self::vectors::{NOT_ONLY_NUMBERS, VectorColumn, with_vectors};
 use super::record::{
-    Declarations, Reader, Record, Source, check_columns, encode_vector, is_vector, reading,
+    Declarations, Reader, Record, Source, check_columns, encode_vector, reading,
     significant_digits, vector_declaration,
 };
+use crate::declarations::{embedded_vectors, meaning, meanings};
 
 const DAY_MS: i64 = 86_400_000;
 const MILLISECOND_NS: i64 = 1_000_000;
@@ -121,7 +122,8 @@ fn open(path: &Path, options: &Options, bar: &ProgressBar) -> Result<Source> {
     };
     let implied: Declarations = columns.iter().filter_map(declare).collect();
     let mut apart = Vec::new();
-    for Column { name, .. } in columns.iter().filter(|it| vectors.contains(&it.name)) {
+    // Of any other column, that way would read only the first list, and lose the rest.
+    for Column { name, .. } in columns.iter().filter(|it| it.array && vectors.contains(&it.name)) {
         let column = VectorColumn::open(path, metadata.schema_descr(), name)?;
         apart.extend(column.map(|column| (name.clone(), column)));
     }
@@ -175,7 +177,9 @@ fn project(
             continue;
         }
         let is_plain = field.get_basic_info().converted_type() == ConvertedType::NONE;
-        if !field.is_group() || !is_plain || is_repeated(field) || !options.flattens {
+        // A column that is declared would be left null if it were taken apart.
+        let opens = options.flattens && !options.declared.contains_key(&name);
+        if !field.is_group() || !is_plain || is_repeated(field) || !opens {
             columns.push(Column::of(name, field, &options.declared));
             kept.push(field.clone());
         } else {
@@ -192,9 +196,13 @@ fn project(
 fn guess_vector<'a>(columns: &'a [Column], declared: &Declarations) -> &'a str {
     let type_of = |column: &Column| declared.get(&column.name).and_then(|it| it["type"].as_str());
     let is_float_list = |column: &&Column| column.array && column.element == Some("float");
+    let is_vector = |name: &str| {
+        declared.get(name).is_some_and(|it| meaning(name, it).is_vector())
+            || embedded_vectors(declared).any(|(vector, _)| vector == name)
+    };
     match columns.iter().filter(is_float_list).collect::<Vec<_>>()[..] {
-        [only] if declared.get(&only.name).is_some_and(is_vector) => &only.name,
-        _ if declared.values().any(is_vector) => "vector",
+        [only] if is_vector(&only.name) => &only.name,
+        _ if meanings(declared).any(|it| it.uses_metric()) => "vector",
         [only] if type_of(only).is_some_and(|name| name.starts_with("[]")) => "vector",
         [only] if columns.iter().all(|column| column.name != "vector") => &only.name,
         _ => "vector",
@@ -224,18 +232,31 @@ impl Column {
         }
         let is_cut = leaf.is_primitive() && leaf.get_physical_type() == Physical::INT96;
         let wanted = declared.get(&name).and_then(|declaration| declaration["type"].as_str());
+        let is_json_text =
+            lists == 0 && leaf.get_basic_info().converted_type() == ConvertedType::JSON;
+        let is_json_text = is_json_text && !declared.contains_key(&name);
+        let element = if is_json_text { Some("json") } else { element };
+        let wanted = wanted.or(is_json_text.then_some("json"));
         let wanted = wanted.map(|it| it.trim_start_matches("[]").into());
         Ok(Self { name, element, array: lists == 1 && !is_nested, is_cut, wanted })
     }
 
     fn convert(&self, field: &Field, is_vector: bool, is_lossy: bool) -> Result<Box<RawValue>> {
         match field {
-            _ if self.element == Some("json") => {
-                return nested::to_json(field, &|leaf| self.checked_value(leaf, is_lossy));
-            }
             Field::Str(text) if self.wanted.as_deref() == Some("json") => {
                 return RawValue::from_string(text.clone())
                     .context("it is declared `json`, but its text is none");
+            }
+            // A struct has a field for each key of any row.
+            Field::Group(row) if self.wanted.as_deref() == Some("{}f16") => {
+                let own = row.get_column_iter().filter(|(_, it)| **it != Field::Null);
+                let own = Row::new(own.map(|(key, it)| (key.clone(), it.clone())).collect());
+                return nested::to_json(&Field::Group(own), &|leaf| {
+                    self.checked_value(leaf, is_lossy)
+                });
+            }
+            _ if self.element == Some("json") => {
+                return nested::to_json(field, &|leaf| self.checked_value(leaf, is_lossy));
             }
             _ => {}
         }

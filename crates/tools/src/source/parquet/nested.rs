@@ -51,13 +51,23 @@ fn text_of(field: &Field, leaf: Leaf<'_>) -> Result<String> {
             )
         }
         Field::MapInternal(map) => {
-            let members = map.entries().iter().map(|(key, field)| match leaf(key)? {
-                Value::String(key) => member(&key, field),
-                Value::Number(key) => member(&key.to_string(), field),
+            let members = map.entries().iter().map(|(key, field)| match inner(key)? {
+                key if key.starts_with('"') => Ok(format!("{key}:{}", inner(field)?)),
+                key if key.parse::<f64>().is_ok() => member(&key, field),
                 _ => bail!("a map's keys must be strings or numbers"),
             });
             format!("{{{}}}", join(members.collect())?)
         }
+        // `json` keeps every digit, and a path takes only a number with no point for an `int`.
+        Field::Decimal(_) => decimal_text(field),
         _ => leaf(field)?.to_string(),
     })
+}
+
+/// The library ends a whole number with a point, and may begin a fraction with one.
+fn decimal_text(field: &Field) -> String {
+    let text = field.to_string();
+    let (sign, digits) = text.strip_prefix('-').map_or(("", &*text), |rest| ("-", rest));
+    let zero = if digits.starts_with('.') { "0" } else { "" };
+    format!("{sign}{zero}{}", digits.trim_end_matches('.'))
 }
