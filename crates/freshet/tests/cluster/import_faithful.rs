@@ -218,7 +218,9 @@ async fn the_progress_of_one_export_is_not_taken_for_anothers() {
 #[tokio::test]
 async fn a_duration_is_not_added_to_numbers_of_an_unknown_unit() {
     let cluster = Cluster::start(1, &[]).await;
-    tool(&cluster, &format!("import m {}", parquet("seconds"))).await.ok();
+    let import = format!("import m {}", parquet("seconds"));
+    tool(&cluster, &import).await.failed("counts seconds");
+    tool(&cluster, &format!(r#"{import} --schema {{"billed":"int"}}"#)).await.ok();
     tool(&cluster, &format!("import m {}", parquet("milliseconds"))).await.failed("unknown unit");
 }
 
@@ -261,11 +263,11 @@ async fn a_list_of_codes_without_quotes_is_not_taken_for_floats() {
 #[tokio::test]
 async fn a_split_import_mixes_no_units_either() {
     let cluster = Cluster::start(1, &[]).await;
-    let import = async |unit| {
-        tool(&cluster, &format!("import m {} --namespace-column id", parquet(unit))).await
+    let import = async |unit, flags| {
+        tool(&cluster, &format!("import m {} --namespace-column id{flags}", parquet(unit))).await
     };
-    import("seconds").await.ok();
-    import("milliseconds").await.failed("unknown unit");
+    import("seconds", r#" --schema {"billed":"int"}"#).await.ok();
+    import("milliseconds", "").await.failed("unknown unit");
 }
 
 #[tokio::test]
