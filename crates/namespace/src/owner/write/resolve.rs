@@ -7,6 +7,7 @@ use std::time::Duration;
 use freshet_format::{ReadError, Reader};
 use freshet_governor::{Governor, Pool, Reservation, Tenant, hold, spend, within};
 use freshet_host::{Lane, Share};
+use freshet_model::request::Doubts;
 use freshet_model::request::{check_row_arrays, check_row_text};
 use freshet_model::{
     Affected, Batch, Condition, Derivations, Document, Error, Filter, Guard, Id, Patch, ScalarType,
@@ -51,6 +52,7 @@ pub(super) fn reads_documents(batch: &Batch) -> bool {
         || batch.patch_by_filter.is_some()
         || !batch.guards.is_empty()
         || !batch.patches.is_empty()
+        || !batch.brought.is_empty()
         || batch.upsert_condition.is_some()
         || batch.delete_condition.is_some()
 }
@@ -340,7 +342,7 @@ impl Resolver<'_> {
             if !self.fits(selection, self.size(&patched.id, Some(&patched))) {
                 break;
             }
-            has_advanced |= patched != document;
+            has_advanced |= patched.differs_from(&document, &self.batch.schema);
             self.write(Kind::Patch, patched.id.clone(), Some(patched))?;
         }
         if self.outcome.rows_remaining && !has_advanced {
@@ -378,7 +380,8 @@ impl Resolver<'_> {
         let Batch { upserts, patches, deletes, .. } = self.batch;
         let Batch { upsert_condition, patch_condition, delete_condition, .. } = self.batch;
         // One look-up for all three lists, so that a cold batch fetches its blocks together.
-        let upsert_ids = upserts.iter().map(|row| &row.id).filter(|_| upsert_condition.is_some());
+        let reads_upserted = upsert_condition.is_some() || !self.batch.brought.is_empty();
+        let upsert_ids = upserts.iter().map(|row| &row.id).filter(|_| reads_upserted);
         let delete_ids = deletes.iter().filter(|_| delete_condition.is_some());
         let ids = upsert_ids.chain(patches.iter().map(|(id, _)| id)).chain(delete_ids);
         let mut found = self.documents(&ids.cloned().collect::<Vec<_>>())?.into_iter();
@@ -387,12 +390,13 @@ impl Resolver<'_> {
         let holds = |condition: &Condition, old: &Document, new: Option<&Document>| {
             condition.decide(old, new).map_err(Unresolved::Refused)
         };
+        let mut doubts = Doubts::about(self.batch);
         for row in upserts {
-            if let Some(condition) = upsert_condition
-                && let Some(old) = stored()
-                && !holds(condition, &old, Some(row))?
-            {
-                continue;
+            if let Some(old) = reads_upserted.then(&mut stored).flatten() {
+                if !upsert_condition.as_ref().map_or(Ok(true), |it| holds(it, &old, Some(row)))? {
+                    continue;
+                }
+                doubts.compare(&old, row)?;
             }
             self.write(Kind::Upsert, row.id.clone(), Some(row.clone()))?;
         }
@@ -403,8 +407,12 @@ impl Resolver<'_> {
             {
                 continue;
             }
-            self.write(Kind::Patch, id.clone(), Some(patch.apply(old, &self.batch.schema)))?;
+            let before = (!self.batch.brought.is_empty()).then(|| old.clone());
+            let patched = patch.apply(old, &self.batch.schema);
+            before.map(|old| doubts.compare(&old, &patched)).transpose()?;
+            self.write(Kind::Patch, id.clone(), Some(patched))?;
         }
+        doubts.settle()?;
         for id in deletes {
             if let Some(condition) = delete_condition
                 && !stored().map_or(Ok(false), |old| holds(condition, &old, None))?
