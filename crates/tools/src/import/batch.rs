@@ -32,6 +32,7 @@ pub(super) struct Batch {
     pub dropped_metric: Option<String>,
     /// Whether some column gets its type from them.
     pub gives_type: bool,
+    may_type_an_array: bool,
     /// How many of them are known to have the id of an earlier row, in any batch.
     pub repeats: u64,
     /// Each as a JSON object.
@@ -51,15 +52,7 @@ impl Batch {
         self.places.keys().any(|id| other.places.contains_key(id))
     }
 
-    fn push(&mut self, record: &Record, has_uuid_ids: bool, seen: &mut SeenIds) -> Result<()> {
-        let id = record.get("id").with_context(|| {
-            let names = Vec::from_iter(record.keys().take(MAX_NAMED_COLUMNS).map(String::as_str));
-            format!("it has no id: give --id-column or --first-id; it has `{}`", names.join("`, `"))
-        })?;
-        // Parsed, because one string can be escaped in several ways, and one UUID spelled in several.
-        let id = serde_json::from_str::<Value>(id.get())?;
-        let uuid = id.as_str().filter(|_| has_uuid_ids).and_then(|it| Uuid::try_parse(it).ok());
-        let id = uuid.map_or_else(|| id.to_string(), |uuid| uuid.to_string());
+    fn push(&mut self, id: String, record: &Record, seen: &mut SeenIds) -> Result<()> {
         let bytes: usize = record.iter().map(|(name, it)| name.len() + it.get().len() + 4).sum();
         let mut row = String::with_capacity(bytes + 1);
         for (name, value) in record {
@@ -80,6 +73,18 @@ impl Batch {
     fn is_blank(&self) -> bool {
         self.rows.is_empty() && self.schema.is_none()
     }
+}
+
+/// The same text for every spelling of the id of `record`.
+fn id_of(record: &Record, has_uuid_ids: bool) -> Result<String> {
+    let id = record.get("id").with_context(|| {
+        let names = Vec::from_iter(record.keys().take(MAX_NAMED_COLUMNS).map(String::as_str));
+        format!("it has no id: give --id-column or --first-id; it has `{}`", names.join("`, `"))
+    })?;
+    // Parsed, because one string can be escaped in several ways, and one UUID spelled in several.
+    let id = serde_json::from_str::<Value>(id.get())?;
+    let uuid = id.as_str().filter(|_| has_uuid_ids).and_then(|it| Uuid::try_parse(it).ok());
+    Ok(uuid.map_or_else(|| id.to_string(), |uuid| uuid.to_string()))
 }
 
 /// The hashes of an import's first ids.
@@ -168,20 +173,25 @@ impl Batcher {
             return Ok(closed);
         }
         let number = self.open.span.end;
-        self.open.span.end += 1;
         if number < self.skipped_rows {
-            self.open.span.start += 1;
+            self.open.span = number + 1..number + 1;
             return Ok(None);
         }
         record.retain(|name, value| value.get() != NO_VECTOR || !self.unmarked.contains(name));
-        let pushed = self
-            .ids
-            .give(&mut record, number)
-            .and_then(|()| self.open.push(&record, self.types.has_uuid_ids, &mut self.seen));
-        pushed.with_context(|| format!("row {}", number + 1))?;
-        self.open.gives_type |= self.types.note(&record, number + 1);
+        let id = self.ids.give(&mut record, number);
+        let id = id.and_then(|()| id_of(&record, self.types.has_uuid_ids));
+        let id = id.with_context(|| format!("row {}", number + 1))?;
+        // The row that shows an array's type must reach the node, or the empty arrays after it would have none.
+        let must_wait = self.open.may_type_an_array && self.open.places.contains_key(&id);
+        let closed = if must_wait { self.close()? } else { None };
+        self.open.span.end += 1;
+        self.open.push(id, &record, &mut self.seen)?;
+        if self.types.note(&record, number + 1) {
+            self.open.gives_type = true;
+            self.open.may_type_an_array |= record.values().any(|it| it.get().starts_with('['));
+        }
         let full = self.open.bytes >= self.most_bytes || self.open.rows.len() >= MAX_BATCH_ROWS;
-        if full { self.close() } else { Ok(None) }
+        if full && closed.is_none() { self.close() } else { Ok(closed) }
     }
 
     /// What has been gathered, if anything.

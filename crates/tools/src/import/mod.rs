@@ -215,10 +215,6 @@ async fn split(
     let mut split = Split::new(rows, prefix, column)?;
     if values.is_empty() {
         existing = shared_types::existing(remote, arguments.jobs, split.names()).await;
-        // Only now can a duration be checked against the attributes that exist.
-        if arguments.input.can_be_read_again() {
-            open(arguments, shared_types::without_vectors(&existing), &ProgressBar::hidden())?;
-        }
     }
     split.settle_types(existing, arguments.options.declared(Declarations::new())?.by_user)?;
     Ok(split)

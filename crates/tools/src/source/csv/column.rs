@@ -92,7 +92,8 @@ impl Column {
             (None, Some(misfit)) if self.values >= self.texts.max(1) => bail!(
                 "{misfit}, which would make the whole column text. If that stands for no value, name \
                  it with --null. Remove spaces around cells with --trim, and write numbers plainly, \
-                 as 1250.5. If text is meant, declare the column as `string` with --schema"
+                 as 1250.5. If text is meant, declare the column as `string` with --schema, \
+                 or as `json` if it holds that"
             ),
             (Some("bool"), _) if !self.letters[2] => {}
             // JSON would trim `1.10 ` to a number, and take `null` for none.

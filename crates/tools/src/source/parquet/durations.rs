@@ -12,6 +12,8 @@ use base64::engine::general_purpose::STANDARD;
 use parquet::file::metadata::FileMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
+use crate::declarations::Declarations;
+
 /// Bounds the walk, since the tables of a damaged schema may share their children.
 const MAX_FIELDS: usize = 100_000;
 const UNITS: [&str; 4] = ["seconds", "milliseconds", "microseconds", "nanoseconds"];
@@ -28,21 +30,16 @@ const FIELD_TYPE: usize = 3;
 const FIELD_CHILDREN: usize = 5;
 const DURATION_UNIT: usize = 0;
 
-/// Fails if two files count one column in different units, or if its unit in the namespace `is_unknown`.
+/// Fails if two files count one column in different units, or unless the user has `declared` it. No attribute keeps a unit.
 pub(super) fn check_units(
     paths: &[&Path],
     dropped: &[String],
-    is_unknown: impl Fn(&str) -> bool,
+    declared: &Declarations,
 ) -> Result<()> {
     let mut known = BTreeMap::new();
     for path in paths {
         let file = SerializedFileReader::new(File::open(path)?)?;
         for (name, here) in units(file.metadata().file_metadata(), dropped).unwrap_or_default() {
-            ensure!(
-                !is_unknown(&name),
-                "`{name}` counts {here}, and the namespace has it already in an unknown unit: if \
-                 that is the same, give its type in --schema"
-            );
             let earlier = *known.entry(name.clone()).or_insert(here);
             ensure!(
                 earlier == here,
@@ -50,6 +47,14 @@ pub(super) fn check_units(
                 path.display()
             );
         }
+    }
+    for (name, unit) in known {
+        let mut wholes = name.match_indices('.').map(|(end, _)| &name[..end]).chain([&*name]);
+        ensure!(
+            wholes.any(|it| declared.contains_key(it)),
+            "`{name}` counts {unit}, and would become a number of an unknown unit: if that is meant, \
+             give its column's type in --schema, and otherwise leave it out with --drop-column"
+        );
     }
     Ok(())
 }

@@ -74,9 +74,7 @@ pub(super) fn survey(paths: &[&Path], options: Options) -> Result<Reader> {
             );
         }
     }
-    let is_unknown =
-        |name: &str| options.declared.contains_key(name) && !options.by_user.contains_key(name);
-    durations::check_units(paths, &options.dropped, is_unknown)?;
+    durations::check_units(paths, &options.dropped, &options.by_user)?;
     Ok(Reader::new(implied, move |path, bar| Ok(open(path, &options, bar)?.records)))
 }
 
