@@ -18,6 +18,8 @@ The import takes `embed` out of an export's schema lines, and declares it by the
 
 To let an upsert's null mean "no vector" would have been shorter. But clients that write by columns send null for every row that is to be embedded.
 
+That fix [let two models mix](import_mixes_two_models.md), and has been replaced.
+
 ## Cost
 
 A cluster that lacks the model now says so after the rows, and not before them. A namespace that embeds already, or an `embed` in `--schema`, still fills those rows, as it would for any upsert.

@@ -72,3 +72,20 @@ nested = {
     "text": ['{"a": [1]}', None],
 }
 pq.write_table(pa.table(nested), pathlib.Path(__file__).with_name("nested.parquet"), store_schema=False)
+
+named = {
+    "id": [1, 2],
+    "vector": [{"body": [0.5, 0.25], "title": [7.5, 8.5]}] * 2,
+    "points": [[{"x": 0.5, "y": 1.5}]] * 2,
+}
+pq.write_table(pa.table(named), pathlib.Path(__file__).with_name("named.parquet"), store_schema=False)
+amounts = pa.struct([("page", pa.decimal128(38, 0)), ("fee", pa.decimal128(30, 2))])
+declared = {
+    "id": [1, 2],
+    "terms": [{"lease": 1.5, "rent": 0.5}, {"rent": 2.0}],
+    "source": pa.array([{"page": 4, "fee": decimal.Decimal("-0.50")},
+                        {"page": 12345678901234567, "fee": decimal.Decimal("0.00")}], amounts),
+    "meta": [{"year": 2020}] * 2,
+    "note": pa.array(['{"a": [1]}', None], pa.json_()),
+}
+pq.write_table(pa.table(declared), pathlib.Path(__file__).with_name("declared.parquet"), store_schema=False)
