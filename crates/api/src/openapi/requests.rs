@@ -102,6 +102,7 @@ fn declaration() -> Value {
         ("filterable", boolean(), "Whether queries may filter and order on the attribute."),
         ("ann", either(&[boolean(), ann]), "Required to declare a vector. A namespace may have up to 8."),
         ("sparse_knn", either(&[sparse_knn(), with(boolean(), "const", false)]), "For the type `{}f16`: enables `SparseKNN`."),
+        ("model", string(), "For a vector: the model that has made its values. No other may fill it."),
         ("nullable", boolean(), "For a vector: documents may lack it, patches may set it, and it may be added later."),
         ("full_text_search", text_search, "Enables `BM25` and the token filters. For a new attribute, it makes `filterable` default to false."),
         ("glob", boolean(), "Enables `Glob` and `IGlob` even if it is not filterable, and likewise."),

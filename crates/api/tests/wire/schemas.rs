@@ -173,3 +173,14 @@ fn a_schema_may_be_at_both_its_limits() {
     );
     Namespace::with(&write).write(&write);
 }
+
+#[test]
+fn an_object_in_any_row_makes_a_new_attribute_json() {
+    for other in [r#""unknown""#, "1", "0.5", "[]", "[true]", "[[1]]"] {
+        for [first, second] in [[other, r#"{"a": 1}"#], [r#"[{"a": 1}]"#, other]] {
+            let rows = format!(r#"[{{"id": 1, "c": {first}}}, {{"id": 2, "c": {second}}}]"#);
+            let namespace = Namespace::with(&format!(r#"{{"upsert_rows": {rows}}}"#));
+            assert_eq!(namespace.described()["c"]["type"], "json", "{rows}");
+        }
+    }
+}

@@ -207,14 +207,16 @@ impl Operations {
         })
     }
 
-    /// The type of the first value that suggests one, widened if a fraction follows integers.
+    /// The type of the first value that suggests one, widened if a fraction follows integers, or an object anything.
     fn infer(&self, name: &str) -> Option<ValueType> {
         let columns = self.tables().filter_map(|table| table.find(name));
         let mut types = columns.flat_map(Column::values).filter_map(Literal::inferred_type);
         let first = types.next()?;
-        let widen =
-            first.element == ScalarType::Int && types.any(|it| it.element == ScalarType::Float);
-        Some(if widen { ValueType { element: ScalarType::Float, ..first } } else { first })
+        Some(types.fold(first, |so_far, next| match (so_far.element, next.element) {
+            (_, ScalarType::Json) => next,
+            (ScalarType::Int, ScalarType::Float) => ValueType { element: next.element, ..so_far },
+            _ => so_far,
+        }))
     }
 
     pub(super) fn declarations(&self) -> impl Iterator<Item = &Declaration> {
