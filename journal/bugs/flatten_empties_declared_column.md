@@ -21,4 +21,4 @@ for the keys that its row lacks.
 
 ## Cost
 
-None.
+`--namespace-column` learns its namespaces from the rows. If it has flattened what they declare, it reads its files again, or stops if they are a pipe.

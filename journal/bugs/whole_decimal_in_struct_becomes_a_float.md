@@ -15,8 +15,9 @@ The leaves of a `json` value were converted as those of a column of floats are.
 
 ## Fix
 
-Inside `json`, a decimal keeps its own digits.
+Inside `json`, a decimal keeps its own digits. The value is now walked beside its type, so a time in nanoseconds, which
+had its whole column refused, is kept there too. A column that Parquet itself marks as JSON becomes `json`, and not `string`.
 
 ## Cost
 
-None.
+To go on importing such a column as text, declare it `string`.

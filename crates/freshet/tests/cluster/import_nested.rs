@@ -85,6 +85,26 @@ async fn a_declared_column_is_not_flattened_and_keeps_its_digits() {
 }
 
 #[tokio::test]
+async fn a_split_import_flattens_nothing_that_its_namespaces_declare() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let row = json!({"id": 1, "matter": "x", "terms": {"rent": 0.5}});
+    let (text, flags) = (row.to_string(), "--flatten --namespace-column matter");
+    tool_with_input(&cluster, r#"import a-x - --schema {"terms":"{}f16"}"#, &text).await.ok();
+    tool_with_input(&cluster, &format!("import a- - {flags}"), &text).await.failed("`terms` whole");
+    tool(&cluster, &format!("import a- {} {flags}", save(&folder, "a.jsonl", &text))).await.ok();
+    assert_eq!(exported(&cluster, "a-x").await.1, [row]);
+}
+
+#[tokio::test]
+async fn nanoseconds_inside_a_nested_value_are_times() {
+    let cluster = Cluster::start(1, &[]).await;
+    tool(&cluster, &format!("import a {FILES}/inner_times.parquet")).await.ok();
+    let time = "1970-01-01T00:00:01.000000002Z";
+    let event = json!({"count": 1_000_000_002, "at": time, "all": [time], "by": {"7": time}});
+    assert_eq!(exported(&cluster, "a").await.1, [json!({"id": 1, "events": [event]})]);
+}
+
+#[tokio::test]
 async fn a_dropped_field_is_stored_inside_no_list_and_no_declared_object() {
     let cluster = Cluster::start(1, &[]).await;
     let line = "import a - --flatten --drop-column party.ssn";

@@ -23,7 +23,7 @@ mod vector;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use freshet_model::Name;
 use freshet_model::request::LoadRefusal;
 use indicatif::{HumanCount, ProgressBar};
@@ -215,6 +215,19 @@ async fn split(
     let mut split = Split::new(rows, prefix, column)?;
     if values.is_empty() {
         existing = shared_types::existing(remote, arguments.jobs, split.names()).await;
+        // Only now is it known which objects must stay whole.
+        if let Some(name) = split.opened(&existing).filter(|_| arguments.input.flatten) {
+            ensure!(
+                arguments.input.can_be_read_again(),
+                "the namespaces keep `{name}` whole, so --flatten must too: declare it in --schema"
+            );
+            let rows = open(
+                arguments,
+                shared_types::without_vectors(&existing),
+                &progress::bar("reading"),
+            )?;
+            split = Split::new(rows, prefix, column)?;
+        }
     }
     split.settle_types(existing, arguments.options.declared(Declarations::new())?.by_user)?;
     Ok(split)

@@ -136,6 +136,15 @@ impl Split {
         implied
     }
 
+    /// One of the `existing` attributes that may have been taken apart into these rows' columns.
+    pub fn opened<'a>(&self, existing: &'a Declarations) -> Option<&'a String> {
+        let new = self.seen.names().filter(|name| !existing.contains_key(*name));
+        let mut wholes = new.flat_map(|name| name.match_indices('.').map(|(end, _)| &name[..end]));
+        wholes
+            .find_map(|whole| existing.get_key_value(whole).filter(|it| !it.1.is_null()))
+            .map(|it| it.0)
+    }
+
     pub fn names(&self) -> Vec<Name> {
         self.parts.keys().cloned().collect()
     }

@@ -66,7 +66,7 @@ pub(crate) struct Input {
     // It admits files with nested metadata; how many was not measured. It is off because it makes up
     // names. Turn it on when those fields are wanted. See journal/reading-files.md.
     #[arg(long)]
-    flatten: bool,
+    pub flatten: bool,
     #[command(flatten)]
     dialect: csv::Dialect,
 }

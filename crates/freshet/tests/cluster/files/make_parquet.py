@@ -89,3 +89,8 @@ declared = {
     "note": pa.array(['{"a": [1]}', None], pa.json_()),
 }
 pq.write_table(pa.table(declared), pathlib.Path(__file__).with_name("declared.parquet"), store_schema=False)
+ns, ticks = pa.timestamp("ns"), 1_000_000_002
+event = pa.struct([("count", pa.int64()), ("at", ns), ("all", pa.list_(ns)), ("by", pa.map_(pa.int64(), ns))])
+events = pa.array([[{"count": ticks, "at": ticks, "all": [ticks], "by": [(7, ticks)]}]], pa.list_(event))
+pq.write_table(pa.table({"id": [1], "events": events}), pathlib.Path(__file__).with_name("inner_times.parquet"),
+               store_schema=False)

@@ -39,6 +39,7 @@ const MILLISECOND_NS: i64 = 1_000_000;
 /// What a column holds.
 struct Column {
     name: String,
+    field: TypePtr,
     /// The API's name for the type of its values; `None` if they are all null.
     element: Option<&'static str>,
     array: bool,
@@ -236,26 +237,27 @@ impl Column {
         let element = if is_json_text { Some("json") } else { element };
         let wanted = wanted.or(is_json_text.then_some("json"));
         let wanted = wanted.map(|it| it.trim_start_matches("[]").into());
-        Ok(Self { name, element, array: lists == 1 && !is_nested, is_cut, wanted })
+        Ok(Self {
+            name,
+            field: field.clone(),
+            element,
+            array: lists == 1 && !is_nested,
+            is_cut,
+            wanted,
+        })
     }
 
     fn convert(&self, field: &Field, is_vector: bool, is_lossy: bool) -> Result<Box<RawValue>> {
+        let leaf = |leaf: &Field| self.checked_value(leaf, is_lossy);
         match field {
             Field::Str(text) if self.wanted.as_deref() == Some("json") => {
                 return RawValue::from_string(text.clone())
                     .context("it is declared `json`, but its text is none");
             }
-            // A struct has a field for each key of any row.
             Field::Group(row) if self.wanted.as_deref() == Some("{}f16") => {
-                let own = row.get_column_iter().filter(|(_, it)| **it != Field::Null);
-                let own = Row::new(own.map(|(key, it)| (key.clone(), it.clone())).collect());
-                return nested::to_json(&Field::Group(own), &|leaf| {
-                    self.checked_value(leaf, is_lossy)
-                });
+                return nested::to_sparse(row, &leaf);
             }
-            _ if self.element == Some("json") => {
-                return nested::to_json(field, &|leaf| self.checked_value(leaf, is_lossy));
-            }
+            _ if self.element == Some("json") => return nested::to_json(field, &self.field, &leaf),
             _ => {}
         }
         // The library wraps a list of the older, two-level layout in a second one.
@@ -340,14 +342,10 @@ fn decimal(text: &str) -> Result<Value> {
     Ok(number.into())
 }
 
-/// Inside a nested value, the library does not tell nanoseconds from plain integers.
+/// The library would cut an INT96 time inside a nested value.
 fn is_readable_leaf(field: &Type) -> bool {
-    let info = field.get_basic_info();
-    let is_cut_or_bare = element_type(field) == Some("datetime")
-        && (info.converted_type() == ConvertedType::NONE
-            || field.get_physical_type() == Physical::INT96);
-    element_type(field).is_some() && !is_cut_or_bare
-        || info.logical_type_ref() == Some(&LogicalType::Unknown)
+    element_type(field).is_some() && field.get_physical_type() != Physical::INT96
+        || field.get_basic_info().logical_type_ref() == Some(&LogicalType::Unknown)
 }
 
 fn element_type(leaf: &Type) -> Option<&'static str> {

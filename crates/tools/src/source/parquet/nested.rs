@@ -1,11 +1,13 @@
 //! Structs, maps and nested lists, as values of the type `json`.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use parquet::basic::{ConvertedType, Repetition};
-use parquet::record::Field;
+use parquet::record::{Field, Row};
 use parquet::schema::types::Type;
-use serde_json::Value;
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Map, Value};
+
+use super::{MILLISECOND_NS, datetime, element_type};
 
 /// Converts what has no parts.
 type Leaf<'a> = &'a dyn Fn(&Field) -> Result<Value>;
@@ -31,37 +33,64 @@ pub(super) fn is_readable(field: &Type, is_readable_leaf: fn(&Type) -> bool) -> 
         && fields.iter().all(|inner| is_readable(inner, is_readable_leaf))
 }
 
-pub(super) fn to_json(field: &Field, leaf: Leaf<'_>) -> Result<Box<RawValue>> {
-    Ok(RawValue::from_string(text_of(field, leaf)?)?)
+/// `field` is a value of the type `of`.
+pub(super) fn to_json(field: &Field, of: &Type, leaf: Leaf<'_>) -> Result<Box<RawValue>> {
+    Ok(RawValue::from_string(text_of(field, of, leaf)?)?)
 }
 
 /// It is built as text, so that fields keep their order.
-fn text_of(field: &Field, leaf: Leaf<'_>) -> Result<String> {
-    let inner = |field| text_of(field, leaf);
-    let member = |key: &str, field| Ok(format!("{}:{}", Value::from(key), inner(field)?));
+fn text_of(field: &Field, of: &Type, leaf: Leaf<'_>) -> Result<String> {
+    let member = |key: &str, value: String| format!("{}:{value}", Value::from(key));
     let join = |texts: Result<Vec<String>>| texts.map(|it| it.join(","));
+    // A list or a map is a group around a repeated one, which holds the element, or the key and the value.
+    let entry = |place| part(part(of, 0)?, place);
     Ok(match field {
         Field::ListInternal(list) => {
-            format!("[{}]", join(list.elements().iter().map(inner).collect())?)
+            let is_bare =
+                of.is_primitive() || of.get_basic_info().converted_type() == ConvertedType::NONE;
+            let of = if is_bare { of } else { entry(0)? };
+            format!("[{}]", join(list.elements().iter().map(|it| text_of(it, of, leaf)).collect())?)
         }
         Field::Group(row) => {
-            format!(
-                "{{{}}}",
-                join(row.get_column_iter().map(|(key, it)| member(key, it)).collect())?
-            )
+            let members = row.get_column_iter().zip(0..).map(|((key, field), place)| {
+                Ok(member(key, text_of(field, part(of, place)?, leaf)?))
+            });
+            format!("{{{}}}", join(members.collect())?)
         }
         Field::MapInternal(map) => {
-            let members = map.entries().iter().map(|(key, field)| match inner(key)? {
-                key if key.starts_with('"') => Ok(format!("{key}:{}", inner(field)?)),
-                key if key.parse::<f64>().is_ok() => member(&key, field),
-                _ => bail!("a map's keys must be strings or numbers"),
+            let members = map.entries().iter().map(|(key, field)| {
+                let value = text_of(field, entry(1)?, leaf)?;
+                match text_of(key, entry(0)?, leaf)? {
+                    key if key.starts_with('"') => Ok(format!("{key}:{value}")),
+                    key if key.parse::<f64>().is_ok() => Ok(member(&key, value)),
+                    _ => bail!("a map's keys must be strings or numbers"),
+                }
             });
             format!("{{{}}}", join(members.collect())?)
         }
         // `json` keeps every digit, and a path takes only a number with no point for an `int`.
         Field::Decimal(_) => decimal_text(field),
+        // The library does not tell nanoseconds from plain integers.
+        Field::Long(ticks) if of.is_primitive() && element_type(of) == Some("datetime") => {
+            datetime(*ticks, MILLISECOND_NS)?.to_string()
+        }
         _ => leaf(field)?.to_string(),
     })
+}
+
+fn part(of: &Type, place: usize) -> Result<&Type> {
+    let parts = if of.is_group() { of.get_fields() } else { &[] };
+    parts.get(place).map(|it| &**it).context("its value does not fit its type")
+}
+
+/// A sparse vector that was saved as a struct, which has a field for each key of any row.
+pub(super) fn to_sparse(row: &Row, leaf: Leaf<'_>) -> Result<Box<RawValue>> {
+    let own = row.get_column_iter().filter(|(_, weight)| **weight != Field::Null);
+    let weights = own.map(|(key, weight)| match weight {
+        Field::Group(_) | Field::MapInternal(_) => bail!("the weight of `{key}` is no number"),
+        _ => Ok((key.clone(), leaf(weight)?)),
+    });
+    Ok(to_raw_value(&weights.collect::<Result<Map<_, _>>>()?)?)
 }
 
 /// The library ends a whole number with a point, and may begin a fraction with one.
