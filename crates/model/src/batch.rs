@@ -251,6 +251,16 @@ impl Condition {
         }
     }
 
+    /// Whether it compares the stored row with the one that is to replace it.
+    pub fn reads_incoming(&self) -> bool {
+        match self {
+            Self::And(all) | Self::Or(all) => all.iter().any(Self::reads_incoming),
+            Self::Not(inner) | Self::Uncertain { surely: inner, .. } => inner.reads_incoming(),
+            Self::Stored(_) => false,
+            Self::Incoming { .. } => true,
+        }
+    }
+
     /// Whether it surely does.
     pub fn holds(&self, stored: &Document, incoming: Option<&Document>) -> bool {
         match self {

@@ -2,7 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 /// Each attempt is lost only to another command that has replaced the file.
@@ -40,11 +40,26 @@ impl LockedFile {
     }
 
     pub fn append(mut self, text: &str) -> io::Result<()> {
-        self.file.write_all(text.as_bytes())
+        self.file.write_all(text.as_bytes())?;
+        if self.file.metadata()?.is_file() { self.file.sync_all() } else { Ok(()) }
+    }
+
+    /// Turns the `old` text into the `new`. If they are equally long, only the stretch that differs is written. The file
+    /// then stays the one that a container may have mounted, and a read that meets the write loses only that entry.
+    pub fn change(self, old: &str, new: &str) -> io::Result<()> {
+        if new.len() != old.len() || self.file.metadata()?.len() != old.len() as u64 {
+            return self.replace(new);
+        }
+        let pairs = old.bytes().zip(new.bytes()).enumerate();
+        let places = Vec::from_iter(pairs.filter(|(_, (a, b))| a != b).map(|(place, _)| place));
+        let Some((&first, &last)) = places.first().zip(places.last()) else { return Ok(()) };
+        let file = OpenOptions::new().write(true).open(&self.path)?;
+        file.write_all_at(&new.as_bytes()[first..=last], first as u64)?;
+        file.sync_all()
     }
 
     /// The new file has the old one's owner and mode, so that nodes can still read it.
-    pub fn replace(self, text: &str) -> io::Result<()> {
+    fn replace(self, text: &str) -> io::Result<()> {
         let old = self.file.metadata()?;
         let mut new = tempfile::NamedTempFile::new_in(self.path.with_file_name(""))?;
         new.write_all(text.as_bytes())?;

@@ -93,8 +93,8 @@ fn list(path: &Path) -> Result<()> {
 fn revoke(path: &Path, id: &str) -> Result<()> {
     // A symbolic link must go on leading to the file.
     let mut file = LockedFile::open(&path.canonicalize()?)?;
-    let text = revoke_key(&file.read()?, id)?;
-    Ok(file.replace(&text)?)
+    let old = file.read()?;
+    Ok(file.change(&old, &revoke_key(&old, id)?)?)
 }
 
 fn text(value: &Value) -> String {

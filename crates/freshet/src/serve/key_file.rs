@@ -70,18 +70,28 @@ pub fn follow(path: PathBuf, keys: Keys) -> Result<()> {
 
 /// What was last read, with the file's inode and time of change just before.
 #[derive(Default)]
-struct Reader(Option<((u64, i64, i64), String)>);
+struct Reader {
+    last: Option<((u64, i64, i64), String)>,
+    /// Some file systems count no links.
+    has_had_links: bool,
+}
 
 impl Reader {
     /// Any client can use up the file descriptors. It takes none to see that the file is unchanged.
     fn read(&mut self, path: &Path) -> io::Result<String> {
-        let version = path.metadata().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))?;
+        let file = path.metadata()?;
+        self.has_had_links |= file.nlink() > 0;
+        if self.has_had_links && file.nlink() == 0 {
+            let reason = "it was mounted by itself, and has been replaced: mount its folder";
+            return Err(io::Error::other(reason));
+        }
+        let version = (file.ino(), file.ctime(), file.ctime_nsec());
         let lacks_descriptor =
             |it: &_| matches!(Errno::from_io_error(it), Some(Errno::MFILE | Errno::NFILE));
-        match (std::fs::read(path), &self.0) {
+        match (std::fs::read(path), &self.last) {
             // A byte that is not UTF-8 spoils at most the entry that it is in.
             (Ok(bytes), _) => {
-                Ok(self.0.insert((version, String::from_utf8_lossy(&bytes).into())).1.clone())
+                Ok(self.last.insert((version, String::from_utf8_lossy(&bytes).into())).1.clone())
             }
             (Err(ref error), Some((last, text))) if lacks_descriptor(error) && *last == version => {
                 Ok(text.clone())

@@ -80,3 +80,18 @@ async fn a_node_that_wakes_refuses_a_key_that_was_revoked_during_its_pause() {
         assert_eq!(tokio::join!(ask(), waking).0, [401; 16]);
     }
 }
+
+#[test]
+fn a_revocation_reaches_a_key_file_that_is_mounted_by_itself() {
+    let folder = Folder::new();
+    let [file, mounted] = ["keys.toml", "mounted.toml"].map(|it| folder.0.path().join(it));
+    for access in ["read", "write", "admin"] {
+        run(&file, &format!("key {access}er --access {access}")).unwrap();
+    }
+    // As a mount does, it leads to the file whatever becomes of its name.
+    std::fs::hard_link(&file, &mounted).unwrap();
+    for (count, id) in ids(&run(&file, "keys list").unwrap()).iter().enumerate() {
+        run(&file, &format!("keys revoke {id}")).unwrap();
+        assert_eq!(run(&mounted, "keys list").unwrap().matches("revoked").count(), count + 1);
+    }
+}

@@ -3,10 +3,12 @@
 use freshet_model::TenantId;
 use jiff::Timestamp;
 use serde::Serialize;
-use toml_edit::{DocumentMut, Item, Table};
+use toml_edit::{DocumentMut, Item, Table, Value};
 
 use super::file;
 use super::grant::{Access, Grant, KeyDigest, KeyError, KeyId};
+
+const NO_ACCESS: &str = "none";
 
 /// One key, in words.
 #[derive(Debug, Serialize)]
@@ -60,7 +62,9 @@ pub fn revoke_key(key_file: &str, id: &str) -> Result<String, KeyError> {
         let mut document = piece.parse::<DocumentMut>().ok()?;
         let entries = document.get_mut("key").and_then(Item::as_array_of_tables_mut)?;
         for entry in entries.iter_mut().filter(|it| !keys_of_id(&alone(it)).is_empty()) {
-            entry["access"] = "none".into();
+            // Padded, so that the file can keep its length, and be changed in place.
+            let padding = entry["access"].as_str()?.len().saturating_sub(NO_ACCESS.len());
+            entry["access"] = Value::from(NO_ACCESS).decorated(" ", " ".repeat(padding)).into();
             entry["checksum"] = file::checksum_for(&alone(entry))?.into();
             // It must come first, even in an entry that had none, to outlast a gap after the key's hash.
             entry.sort_values_by(|a, _, b, _| (a != "checksum").cmp(&(b != "checksum")));

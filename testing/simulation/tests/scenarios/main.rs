@@ -55,6 +55,7 @@ mod other_stores;
 mod outages;
 mod overloads;
 mod pages;
+mod partial_writes;
 mod parts;
 mod past;
 mod pools;

@@ -15,6 +15,7 @@ mod bind;
 mod commit;
 mod group_commit;
 mod lookups;
+mod partial;
 mod queue;
 mod replacement;
 mod resolve;

@@ -8,7 +8,7 @@ use freshet_format::{ReadError, Reader};
 use freshet_governor::{Governor, Pool, Reservation, Scratch, Tenant, hold, spend, within};
 use freshet_host::{Lane, Share};
 use freshet_model::request::Doubts;
-use freshet_model::request::{check_row_arrays, check_row_text};
+use freshet_model::request::check_row;
 use freshet_model::{
     Affected, Batch, Condition, Derivations, Document, Error, Filter, Guard, Id, Patch, ScalarType,
     Selection, WriteOutcome, too_close_to_tell,
@@ -20,6 +20,7 @@ use freshet_storage::paths;
 use parking_lot::Mutex;
 
 use super::lookups::{Fetched, Tested};
+use super::partial;
 use super::sequenced::{Sequenced, Unresolved, Writes};
 use super::subqueries::Filters;
 use crate::loader::Loader;
@@ -215,10 +216,7 @@ impl Resolution {
             too_large: self.too_large,
             outcome: self.outcome.clone(),
         };
-        match resolver
-            .by_filter(self.tested.as_deref().unwrap_or(&Tested::default()))
-            .and_then(|()| resolver.by_id())
-        {
+        match resolver.resolve(self.tested.as_deref().unwrap_or(&Tested::default())) {
             Ok(()) => {}
             Err(Unresolved::Refused(error)) => return Ok(Err(error)),
             Err(Unresolved::Read(error)) => return Err(error),
@@ -261,34 +259,56 @@ enum Kind {
 }
 
 impl Resolver<'_> {
-    fn by_filter(&mut self, tested: &Tested) -> Result<(), Unresolved> {
-        let Filters { guards, deleting, patching, had_subqueries } =
+    fn resolve(&mut self, tested: &Tested) -> Result<(), Unresolved> {
+        let filters =
             Filters::of(self.batch, self.before, &mut tested.for_subqueries.lock(), self.reader)?;
-        self.check_guards(&guards, &mut tested.for_guards.lock())?;
-        if let Some(selection) = &deleting {
+        self.check_guards(&filters.guards, &mut tested.for_guards.lock())?;
+        if let Some(selection) = &filters.deleting {
             self.check_is_decidable(selection, &tested.for_undecidable_delete)?;
-            for id in self.select(selection, &tested.for_delete, "delete_by_filter")? {
-                if !self.fits(selection, backlog_bytes(&id, None)) {
-                    break;
-                }
-                self.write(Kind::Delete, id, None)?;
-            }
+            self.delete_by_filter(selection, tested)?;
         }
-        if let (Some(selection), Some((_, patch))) = (&patching, &self.batch.patch_by_filter) {
+        let patch = self.batch.patch_by_filter.as_ref().filter(|_| !self.outcome.rows_remaining);
+        if let (Some(selection), Some((_, patch))) = (&filters.patching, patch) {
             self.check_is_decidable(selection, &tested.for_undecidable_patch)?;
             self.patch_by_filter(selection, patch, tested)?;
         }
-        let Batch { delete_by_filter, patch_by_filter, patches, .. } = self.batch;
-        let has_both = delete_by_filter.is_some() && patch_by_filter.is_some();
-        if self.outcome.rows_remaining && (has_both || !patches.is_empty()) {
-            let problem = "this write would have to be repeated, and its patches could change what \
-                           its filters match meanwhile: send each of its operations by itself";
-            return Err(Unresolved::Refused(Error::Invalid(problem.into())));
+        if !self.outcome.rows_remaining {
+            return self.by_id();
         }
-        if self.outcome.rows_remaining && had_subqueries {
-            let problem = "this write would have to be repeated, and could change what its `$select` \
-                           finds meanwhile: query for those values, and list them in its filter";
-            return Err(Unresolved::Refused(Error::Invalid(problem.into())));
+        partial::check_repeatable(self.batch, &filters, self.writes.len())?;
+        self.by_id()?;
+        Ok(partial::check_keeps_its_condition(&filters, self.writes.values().flatten())?)
+    }
+
+    fn delete_by_filter(
+        &mut self,
+        selection: &Selection,
+        tested: &Tested,
+    ) -> Result<(), Unresolved> {
+        let ids = self.select(selection, &tested.for_delete, "delete_by_filter")?;
+        self.check_voids_no_comparison(&ids)?;
+        for id in ids {
+            if !self.fits(selection, backlog_bytes(&id, None)) {
+                break;
+            }
+            self.write(Kind::Delete, id, None)?;
+        }
+        Ok(())
+    }
+
+    /// A row that is deleted first is new to its upsert. So a condition such as "only if newer" would protect nothing.
+    fn check_voids_no_comparison(&self, deleted: &[Id]) -> Result<(), Unresolved> {
+        let condition = self.batch.upsert_condition.as_ref();
+        let Some(condition) = condition.filter(|it| it.reads_incoming()) else { return Ok(()) };
+        let upserts = self.batch.upserts.iter();
+        let rows = Vec::from_iter(upserts.filter(|row| deleted.binary_search(&row.id).is_ok()));
+        let stored = self.documents(&Vec::from_iter(rows.iter().map(|row| row.id.clone())))?;
+        for (row, old) in rows.into_iter().zip(stored) {
+            if !old.map_or(Ok(true), |old| condition.decide(&old, Some(row)))? {
+                let problem = "`upsert_condition` fails for a row that `delete_by_filter` would take \
+                               first: to guard the whole write, use `write_condition`";
+                return Err(Error::Invalid(problem.into()).into());
+            }
         }
         Ok(())
     }
@@ -463,9 +483,9 @@ impl Resolver<'_> {
                 self.limit_bytes,
             )));
         }
-        // Patches can make a row larger than any one request was, so it is the result that is checked.
-        document.iter().try_for_each(check_row_arrays).map_err(Unresolved::Refused)?;
-        document.iter().try_for_each(check_row_text).map_err(Unresolved::Refused)?;
+        if matches!(kind, Kind::Patch) {
+            document.iter().try_for_each(check_row)?;
+        }
         let affected = match kind {
             Kind::Upsert => &mut self.outcome.upserted,
             Kind::Patch => &mut self.outcome.patched,
