@@ -186,14 +186,14 @@ impl Filling<'_> {
 
     /// Gives how many rows it changed. Those that are too many for one write, or for the model, go in halves.
     async fn fill(&self, patches: &[Value]) -> Result<u64> {
-        let Arguments { model, into, .. } = self.arguments;
+        let Arguments { text, model, into, .. } = self.arguments;
         if patches.is_empty() {
             return Ok(0);
         }
         // This declares nothing new. It has the write refused if the vector has gone, or is another model's.
         let body = json!({
             "create_namespace": false, "schema": {into: {"ann": true, "model": model}},
-            "patch_rows": patches, "patch_condition": self.lacks_vector(),
+            "patch_rows": patches, "patch_condition": ["And", [self.lacks_vector(), [text, "NotEq", null]]],
         });
         let reply =
             self.remote.write_rows(self.name, body.to_string().into(), patches.len()).await?;
