@@ -172,7 +172,7 @@ CLASHES = {
     "dimensions": ({"vector": [1, 2]}, {}, {"rank_by": KNN}, "type of `vector`"),
     "metric": ({}, COSINE, {"rank_by": KNN}, "`distance_metric` of `vector`"),
     "type filtered": ({"year": "2001"}, {}, {"filters": ["year", "NotEq", None]}, "type of `year`"),
-    "type sorted": ({"year": 0.5}, {}, {"rank_by": ["year", "asc"]}, "type of `year`"),
+    "type sorted": ({"year": True}, {}, {"rank_by": ["year", "asc"]}, "type of `year`"),
     "type returned": ({"year": [2001]}, {}, ALL, "type of `year`"),
     "tokens": ({}, {"schema": STEMMED}, {"rank_by": BM25}, "`full_text_search` setting of `text`"),
     "unsearchable": ({}, {"schema": {}}, {"filters": ["text", "ContainsAnyToken", "rent"]}, "of `text`"),
