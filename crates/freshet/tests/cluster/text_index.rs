@@ -27,6 +27,7 @@ async fn a_keyword_query_gets_a_409_rather_than_analyse_a_large_namespace() {
     for body in [&ranked, &filtered] {
         let reply = query(body.clone()).await;
         assert!(reply.status == 409 && reply.retry_after().is_some(), "{reply:?}");
+        assert!(!reply.body.iter().any(u8::is_ascii_digit), "a token must learn no size");
     }
     assert_eq!(query(json!({"filters": ["text", "Eq", "duty"], "top_k": 1})).await.status, 200);
 
