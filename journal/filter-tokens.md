@@ -15,6 +15,8 @@ An access list was only a filter that the application had to remember. LangChain
 | What if a new path forgets? | `Authorized::describe` refuses a token | |
 | One namespace? | `namespace`, beside `prefix` | With prefixes alone, `matter-1` reaches `matter-12` |
 
+The second and third choices were later reversed: see [envelopes](envelopes.md).
+
 A key's request pays nothing: a token is looked for only after the key was not found. The test compares each reply with that of a namespace which has only the visible rows.
 
 A filtered top 10 took 0.74 and 0.79 ms with a token, against 0.59 and 0.63 with a key and the same filter, on 1,000 rows. On 50,000 it took 1.26 and 1.22 against 1.20 and 1.19. The conditions were [those of embedding](embedding.md#timings).

@@ -14,8 +14,9 @@ The token's filter is joined to the query's, so the option held for both.
 
 ## Fix
 
-A query with a token is refused if it has that option.
+At first a query with a token was refused if it had that option. Now the token's filter is [bound apart](../envelopes.md),
+and the option holds only for the holder's own.
 
 ## Cost
 
-A holder cannot use the option for its own filters either.
+None.

@@ -6,7 +6,7 @@ use serde_json::value::RawValue;
 
 use crate::fields::{Fields, raw_json};
 use crate::json::{Elements, is_object};
-use crate::{check_length, render_error};
+use crate::{EnvelopeText, check_length, render_error};
 
 /// A query across namespaces, taken apart.
 #[derive(Clone, Debug, PartialEq)]
@@ -17,7 +17,7 @@ pub struct QueryAcross {
     pub ignore_missing: bool,
     /// For each query that has a cursor, the namespace of that row.
     pub cursors: Vec<Option<Name>>,
-    /// All the rest, for [`parse_query`](crate::parse_query).
+    /// All the rest, in its envelope if it came in one, for [`parse_query`](crate::parse_query).
     pub query: Vec<u8>,
 }
 
@@ -33,6 +33,7 @@ pub enum Selection {
 /// Parses the body of a query across namespaces, as far as it differs from that of any query.
 pub fn parse_query_across(body: &[u8]) -> Result<QueryAcross, Error> {
     check_length(body)?;
+    let (envelope, body) = EnvelopeText::open(body)?;
     let mut fields = Fields::parse_body(body)?;
     let names: Option<Elements<String, MAX_QUERIED_NAMESPACES>> = fields.take("namespaces")?;
     let namespaces = match (names, fields.take("prefix")?) {
@@ -62,7 +63,8 @@ pub fn parse_query_across(body: &[u8]) -> Result<QueryAcross, Error> {
             fields.0.insert("queries".into(), raw_json(&queries));
         }
     }
-    let query = raw_json(&fields.0).get().into();
+    let query = raw_json(&fields.0);
+    let query = envelope.map_or_else(|| query.get().into(), |it| it.around(query.get().as_bytes()));
     Ok(QueryAcross { namespaces, ignore_missing, cursors, query })
 }
 

@@ -9,6 +9,7 @@ mod computed;
 mod copy;
 mod embed;
 mod encryption;
+mod envelope;
 mod explain;
 mod fields;
 mod filter;
@@ -32,6 +33,7 @@ mod rows;
 mod schema;
 mod score;
 mod status;
+mod target;
 mod text;
 mod token;
 mod write;
@@ -41,12 +43,14 @@ pub use copy::{
     OperationCursor, check_undeletion, parse_operations, render_ending, render_operations,
     render_poll, render_started,
 };
+pub use envelope::EnvelopeText;
 pub use explain::render_explanation;
 pub use freshet_model::request::unsupported;
 pub use fusion::Fusion;
+pub use like::Lookup;
 pub use list::{
-    Include, ListRequest, parse_changed_since, parse_include, parse_list, render_changed,
-    render_list, render_overviews,
+    Include, ListRequest, includes_holds, parse_changed_since, parse_include, parse_list,
+    render_changed, render_list, render_overviews,
 };
 pub use load::render_load;
 pub use metadata::parse_metadata_update;
@@ -65,9 +69,8 @@ pub use reply_size::is_brief_reply;
 pub use rerank::Reranking;
 pub use schema::{UNKNOWN_TYPE, summarise as summarise_schema};
 pub use status::{retry_after, status};
-pub use token::{
-    Reach, TokenRequest, parse_token_request, render_token, with_filter, without_sizes,
-};
+pub use target::Target;
+pub use token::{Reach, TokenRequest, parse_token_request, render_token, without_sizes};
 pub use write::{
     Write, check_deletion, check_no_parameters, parse_background_copy, parse_schema_update,
     parse_write,

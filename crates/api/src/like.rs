@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_governor::spend;
-use freshet_model::request::excerpt;
 use freshet_model::request::limits::MAX_EXAMPLES;
+use freshet_model::request::{EMBED, excerpt};
 use freshet_model::{Error, Metric, NAMESPACE, Name, Precision, Vector, VectorAttribute, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -46,6 +46,29 @@ pub struct RowName {
     namespace: Option<Name>,
     /// A number or a string.
     id: Value,
+}
+
+impl RowName {
+    fn is_in(&self, namespaces: &[Name]) -> bool {
+        self.namespace.as_ref().is_none_or(|it| namespaces.contains(it))
+    }
+}
+
+/// The reading of some examples' vectors with one query.
+#[derive(Clone, Debug)]
+pub struct Lookup {
+    /// Where they are. It is empty unless the query is across namespaces.
+    pub namespaces: Vec<Name>,
+    /// The name that the vector has there.
+    pub vector: String,
+}
+
+impl Lookup {
+    /// The body of a query that `namespace` refuses with a list of its vectors.
+    pub fn probe(namespace: &Name) -> Vec<u8> {
+        let rank_by = json!(["id", "kNN", [EMBED, ""]]);
+        json!({"namespaces": [namespace], "rank_by": rank_by, "limit": 1}).to_string().into()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -135,10 +158,22 @@ impl Like {
         }
     }
 
-    /// The filter that passes just its rows, if it has any.
-    pub fn filter(&self) -> Option<Value> {
+    /// Whether the schema is to choose the model for its texts.
+    pub fn leaves_model_to_schema(&self) -> bool {
+        self.models().next() == Some(None)
+    }
+
+    /// Those that its rows name.
+    pub fn namespaces(&self) -> BTreeSet<&Name> {
+        self.rows().flat_map(|row| &row.namespace).collect()
+    }
+
+    /// The filter that passes just those of its rows that are in the `namespaces` or name none, if there are any.
+    pub fn filter(&self, namespaces: &[Name]) -> Option<Value> {
         let mut ids = BTreeMap::<_, Vec<_>>::new();
-        self.rows().for_each(|row| ids.entry(&row.namespace).or_default().push(&row.id));
+        for row in self.rows().filter(|row| row.is_in(namespaces)) {
+            ids.entry(&row.namespace).or_default().push(&row.id);
+        }
         let mut each = Vec::from_iter(ids.into_iter().map(|(namespace, ids)| match namespace {
             Some(name) => json!(["And", [[NAMESPACE, "Eq", name], ["id", "In", ids]]]),
             None => json!(["id", "In", ids]),
@@ -146,22 +181,22 @@ impl Like {
         if each.len() > 1 { Some(json!(["Or", each])) } else { each.pop() }
     }
 
-    /// The body of the query for its rows' vectors `name`, if it has any rows. It is bound to the schemas of the
-    /// `other` namespaces too, as far as those exist.
-    pub fn lookup(&self, name: &str, others: &[Name]) -> Option<Vec<u8>> {
+    /// The body of the query for `lookup`, if that has any rows. It is bound to the schemas of the `other` namespaces
+    /// too, as far as those exist.
+    pub fn query(&self, lookup: &Lookup, others: &[Name]) -> Option<Vec<u8>> {
+        let Lookup { namespaces, vector } = lookup;
+        let filter = self.filter(namespaces)?;
         let mut body =
-            json!({"filters": self.filter()?, "limit": MAX_EXAMPLES, "include_attributes": [name]});
-        let namespaces = self.rows().flat_map(|row| &row.namespace).chain(others);
-        let namespaces = BTreeSet::from_iter(namespaces);
+            json!({"filters": filter, "limit": MAX_EXAMPLES, "include_attributes": [vector]});
         if !namespaces.is_empty() {
-            body["namespaces"] = json!(namespaces);
+            body["namespaces"] = json!(BTreeSet::from_iter(namespaces.iter().chain(others)));
             body["ignore_missing"] = json!(!others.is_empty());
         }
         Some(body.to_string().into())
     }
 
     /// Takes in the `reply` to that query. A row that a token hides is not in it, and so gets the same error as any other.
-    pub fn take_rows(&mut self, name: &str, reply: &[u8]) -> Result<(), Error> {
+    pub fn take_rows(&mut self, lookup: &Lookup, reply: &[u8]) -> Result<(), Error> {
         #[derive(Deserialize)]
         struct Reply<'a> {
             #[serde(borrow)]
@@ -174,8 +209,12 @@ impl Like {
         };
         let names: Vec<(Value, Value)> =
             rows.iter().map(|row| (named(row, NAMESPACE), named(row, "id"))).collect();
+        let name = &*lookup.vector;
         for example in &mut self.0 {
-            let Source::Row(RowName { namespace, id }) = &example.source else { continue };
+            let Source::Row(row @ RowName { namespace, id }) = &example.source else { continue };
+            if !row.is_in(&lookup.namespaces) {
+                continue;
+            }
             // A reply has one spelling for each UUID.
             let uuid = id.as_str().and_then(|it| Uuid::try_parse(it).ok());
             let spellings = [Some(id.clone()), uuid.map(|it| it.to_string().into())];

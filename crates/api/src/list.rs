@@ -66,11 +66,21 @@ pub fn parse_include(query_string: &str) -> Result<Include, Error> {
             include = include.max(match word {
                 "usage" => Include::Usage,
                 "deleted" => Include::Deleted,
-                _ => refuse!("`include` must be `usage` or `deleted`, not '{}'", excerpt(word)),
+                "holds" => Include::Nothing,
+                _ => refuse!(
+                    "`include` must be `usage`, `deleted` or `holds`, not '{}'",
+                    excerpt(word)
+                ),
             });
         }
     }
     Ok(include)
+}
+
+/// Whether the same query string asks for legal holds among the changed namespaces.
+pub fn includes_holds(query_string: &str) -> bool {
+    form_urlencoded::parse(query_string.as_bytes())
+        .any(|(name, value)| name == "include" && value.split(',').any(|it| it == "holds"))
 }
 
 /// Finds `changed_since` in the same query string.

@@ -17,8 +17,9 @@ use zerocopy::IntoBytes;
 use crate::embed::{Embed, MADE_VECTOR, Options, is_embed};
 use crate::fields::{Fields, raw_json, with_changed};
 use crate::json::{Elements, as_text, is_object, parse_part};
-use crate::like::{Like, Source};
+use crate::like::{Like, Lookup, Source};
 use crate::rerank::Reranking;
+use crate::target::Target;
 
 /// The body of a query of any kind, taken apart.
 pub struct ModelQuery {
@@ -31,6 +32,8 @@ pub struct ModelQuery {
     pub examples: Vec<Examples>,
     /// What `rerank_by` asks for, if it names a model.
     pub reranking: Option<Reranking>,
+    /// Whether the queries' rows make one list.
+    is_one_list: bool,
 }
 
 /// Where a vector is awaited: the number of its query, and the field and the method there.
@@ -57,8 +60,6 @@ pub struct Examples {
     attribute: String,
     like: Like,
     place: Place,
-    /// The model that the schema chose for its texts.
-    made_by: Option<String>,
 }
 
 impl ModelQuery {
@@ -72,8 +73,8 @@ impl ModelQuery {
         let mut queries = listed.map(parse).transpose()?;
         let is_one_list = outer.get::<&RawValue>("rerank_by")?.is_some();
         let reranking = Reranking::take_from(&mut outer, queries.as_deref_mut())?;
-        let mut parsed =
-            Self { outer, queries, texts: Vec::new(), examples: Vec::new(), reranking };
+        let (texts, examples) = Default::default();
+        let mut parsed = Self { outer, queries, texts, examples, reranking, is_one_list };
         for number in 0..parsed.queries_mut().len() {
             parsed.find_awaited(number, "rank_by")?;
             parsed.find_awaited(number, "order_by")?;
@@ -81,7 +82,8 @@ impl ModelQuery {
         if parsed.texts.iter().any(|it| it.text.chars().count() > MAX_QUERY_TEXT_CHARS) {
             refuse!("the text of `Embed` may have at most {MAX_QUERY_TEXT_CHARS} characters");
         }
-        parsed.leave_examples_out(is_one_list)?;
+        let is_across = ["namespaces", "prefix"].iter().any(|it| parsed.outer.0.contains_key(*it));
+        parsed.examples.iter().try_for_each(|it| it.like.check_scope(is_across))?;
         Ok(parsed)
     }
 
@@ -110,16 +112,17 @@ impl ModelQuery {
                     self.texts.push(TextToEmbed { attribute, text, model, place, example });
                 }
             }
-            self.examples.push(Examples { attribute, like, place, made_by: None });
+            self.examples.push(Examples { attribute, like, place });
         }
         Ok(())
     }
 
+    /// Leaves out the examples that lie in the `searched` namespaces, since the others' ids may have another type.
     /// Where the queries make one list, another of them would bring an example back. So all leave it out.
-    fn leave_examples_out(&mut self, is_one_list: bool) -> Result<(), Error> {
-        let is_across = ["namespaces", "prefix"].iter().any(|it| self.outer.0.contains_key(*it));
-        self.examples.iter().try_for_each(|it| it.like.check_scope(is_across))?;
-        let all = self.examples.iter().filter_map(|it| Some((it.place.0, it.like.filter()?)));
+    pub fn leave_examples_out(&mut self, searched: &[Name]) -> Result<(), Error> {
+        let is_one_list = self.is_one_list;
+        let all =
+            self.examples.iter().filter_map(|it| Some((it.place.0, it.like.filter(searched)?)));
         let all = Vec::from_iter(all);
         for (number, query) in self.queries_mut().iter_mut().enumerate() {
             let relevant = all.iter().filter(|it| is_one_list || it.0 == number);
@@ -133,27 +136,35 @@ impl ModelQuery {
     }
 
     /// Gives the text with that `index` its `vector`, which is for `target`.
-    pub fn fill(&mut self, index: usize, target: EmbedTarget<'_>, vector: &Vector) {
-        let TextToEmbed { place, example, .. } = self.texts[index];
-        let made_by = target.is_by_schema.then_some(target.model);
+    pub fn fill(&mut self, index: usize, target: &Target, vector: &Vector) {
+        let TextToEmbed { place, example, ref model, ref attribute, .. } = self.texts[index];
+        // A client may use any model on a vector that it names.
+        let is_by_schema = model.is_none() || *attribute != target.vector.name;
         match example.zip(self.examples.iter_mut().find(|it| it.place == place)) {
-            Some((number, examples)) => {
-                examples.like.0[number].vector = Some(vector.clone());
-                examples.made_by = made_by.map(String::from);
+            Some((number, examples)) => examples.like.0[number].vector = Some(vector.clone()),
+            None => {
+                self.rank_by(place, target, target.vector.model().filter(|_| is_by_schema), vector)
             }
-            None => self.rank_by(place, target.vector, made_by, vector),
         }
     }
 
-    /// Has the query of these `examples` search `target` for their `mean`.
-    pub fn fill_mean(&mut self, examples: &Examples, target: &VectorAttribute, mean: &Vector) {
-        self.rank_by(examples.place, target, examples.made_by.as_deref(), mean);
+    /// Has the query of these `examples` search `target`, which is among the `vectors`, for their `mean`.
+    pub fn fill_mean(
+        &mut self,
+        examples: &Examples,
+        (target, vectors): (&Target, &[VectorAttribute]),
+        mean: &Vector,
+    ) -> Result<(), Error> {
+        let of_texts = target.vector.model().filter(|_| examples.like.leaves_model_to_schema());
+        self.rank_by(examples.place, target, target.model_of_rows(vectors)?.or(of_texts), mean);
+        Ok(())
     }
 
+    /// Each namespace's binder checks that it still has the model that the vector was `made_by`.
     fn rank_by(
         &mut self,
         (number, field, method): Place,
-        target: &VectorAttribute,
+        target: &Target,
         made_by: Option<&str>,
         vector: &Vector,
     ) {
@@ -161,7 +172,7 @@ impl ModelQuery {
         if let Some(model) = made_by {
             made = json!([EMBED, "", {"model": model, MADE_VECTOR: made}]);
         }
-        self.queries_mut()[number].set(field, &json!([target.name, method, made]));
+        self.queries_mut()[number].set(field, &json!([target.name(), method, made]));
     }
 
     /// The query as it is by now. It asks for no reranking.
@@ -173,31 +184,50 @@ impl ModelQuery {
     }
 }
 
+impl TextToEmbed {
+    /// Which of the `vectors` it searches, and the model to ask.
+    pub fn target(&self, vectors: &[VectorAttribute]) -> Result<(Target, String), Error> {
+        let (name, model) = (&*self.attribute, self.model.as_deref());
+        let chosen = EmbedTarget::choose(vectors, name, model)?;
+        Ok((Target::new(vectors, (name, model), chosen.vector)?, chosen.model.into()))
+    }
+}
+
 impl Examples {
     /// Which of the `vectors` they are for. A text stands for its embedding.
-    pub fn target<'a>(&self, vectors: &'a [VectorAttribute]) -> Result<&'a VectorAttribute, Error> {
+    pub fn target(&self, vectors: &[VectorAttribute]) -> Result<Target, Error> {
         let (name, model) = (&self.attribute, self.like.model());
         let suits = |it: &&VectorAttribute| model.is_none() || it.model() == model;
         let embedded = || embeddings_of(vectors, name).into_iter().find(suits);
         match vectors.iter().find(|it| it.name == *name).or_else(embedded) {
-            Some(target) => Ok(target),
+            Some(vector) => Target::new(vectors, (name, model), vector),
             None => {
                 refuse!("`like` needs a vector, or a text with `embed`, not `{}`", excerpt(name))
             }
         }
     }
 
-    /// The body of the query for the vectors of those that are rows, if any are. It is bound to the schemas of the
-    /// `other` namespaces too.
-    pub fn lookup(&self, target: &VectorAttribute, others: &[Name]) -> Option<Vec<u8>> {
-        self.like.lookup(&target.name, others)
+    /// The namespaces that those which are rows name.
+    pub fn namespaces(&self) -> impl Iterator<Item = &Name> {
+        self.like.namespaces().into_iter()
     }
 
-    /// Their weighted mean, given the `reply` to that query. Their texts must have been [filled](ModelQuery::fill).
-    pub fn mean(&self, target: &VectorAttribute, reply: Option<&[u8]>) -> Result<Vector, Error> {
-        let mut like = self.like.clone();
-        reply.map(|reply| like.take_rows(&target.name, reply)).transpose()?;
-        like.mean(target)
+    /// The body of the query for `lookup`, if that has any rows. It is bound to the schemas of the `other`
+    /// namespaces too.
+    pub fn query(&self, lookup: &Lookup, others: &[Name]) -> Option<Vec<u8>> {
+        self.like.query(lookup, others)
+    }
+
+    /// Their weighted mean, given the `replies` to those queries. Their texts must have been [filled](ModelQuery::fill).
+    pub fn mean(
+        mut self,
+        target: &Target,
+        replies: &[(Lookup, impl AsRef<[u8]>)],
+    ) -> Result<Vector, Error> {
+        replies
+            .iter()
+            .try_for_each(|(lookup, reply)| self.like.take_rows(lookup, reply.as_ref()))?;
+        self.like.mean(&target.vector)
     }
 }
 

@@ -16,6 +16,7 @@ use serde_json::value::RawValue;
 use crate::aggregate::{AggregateBody, parse_aggregates};
 use crate::computed::parse_computed;
 use crate::embed::parse_query_vector;
+use crate::envelope::EnvelopeText;
 use crate::filter::optional_filter;
 use crate::fusion::Fusion;
 use crate::json::{
@@ -100,7 +101,7 @@ enum VectorEncoding {
 
 #[derive(PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub(crate) enum UnknownAttributes {
+enum UnknownAttributes {
     Error,
     Null,
 }
@@ -142,9 +143,18 @@ pub fn check_length(body: &[u8]) -> Result<(), Error> {
     Ok(())
 }
 
-/// Parses the body of a query or a multi-query.
-pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
-    check_length(body)?;
+/// Parses the body of a query or a multi-query, with its envelope if it has one.
+pub fn parse_query(text: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
+    check_length(text)?;
+    let (envelope, body) = EnvelopeText::open(text)?;
+    let (mut request, options) = parse_client_body(body)?;
+    if let Some(envelope) = envelope {
+        request.enclose(envelope.parse()?)?;
+    }
+    Ok((request, options))
+}
+
+fn parse_client_body(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     // Errors come from the body as it was sent, since they quote it and name places in it.
     if let Some(packed) = pack_vectors(body)
         && let Ok((request, options)) = parse_queries(&packed.body)
@@ -346,6 +356,7 @@ impl QueryBody<'_> {
             is_probe: false,
             unknown_is_null,
             is_profiled,
+            envelope: None,
         })
     }
 

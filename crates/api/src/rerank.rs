@@ -23,7 +23,8 @@ pub struct Reranking {
     pub model: String,
     /// What it scores each row against.
     pub query: String,
-    attribute: String,
+    /// The text to score.
+    pub attribute: String,
     offset: usize,
     limit: usize,
 }
@@ -91,6 +92,7 @@ impl Reranking {
         Ok(Some(reranking))
     }
 
+    /// Only the binder knows all that a query returns. This refuses what is plain without it, before a model is called.
     fn check(&self, queries: &[Fields]) -> Result<(), Error> {
         let (mut rows, name) = (0, &self.attribute);
         for query in queries {

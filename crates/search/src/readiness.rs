@@ -27,9 +27,8 @@ pub fn check_text_is_indexed(snapshot: &Snapshot, query: &Query) -> Result<(), E
         let rows: u64 = lacking.map(|live| u64::from(live.live_rows())).sum();
         if rows > MAX_ANALYSED_ROWS {
             let name = &snapshot.schema().attributes[usize::from(attribute.0)].name;
-            let problem =
-                format!("the text index of `{name}` is being built, and lacks {rows} rows");
-            return Err(Error::Indexing(problem));
+            // The count would tell a token of rows that it may not see.
+            return Err(Error::Indexing(format!("the text index of `{name}` is being built")));
         }
     }
     Ok(())

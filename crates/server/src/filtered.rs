@@ -1,9 +1,9 @@
 //! Tokens that carry a filter: making one, and answering a query that comes with one.
 //!
-//! Only the node that has the client knows of the token. It passes on an ordinary query, which has the filter.
+//! Only the node that has the client knows of the token. It passes the query on in an envelope, which has the filter.
 
 use bytes::Bytes;
-use freshet_api::{self as api, Reach};
+use freshet_api::{self as api, EnvelopeText, Reach};
 use freshet_governor::Pool;
 use freshet_host::Lane;
 use freshet_model::{Error, Name, TenantId, refuse};
@@ -62,28 +62,29 @@ pub(crate) async fn query(
     (arrival, named): (Arrival, &mut Vec<Name>),
 ) -> Result<Reply, Error> {
     let (owner, placeholder) = (&router.owner, fanout::placeholder());
-    let (target, mut scope) = match &authorized.endpoint {
-        Endpoint::Namespace(name, Operation::Query) => ((name, Operation::Query), Scope::One),
+    let (target, mut scope, shown_name) = match &authorized.endpoint {
+        Endpoint::Namespace(name, Operation::Query) => {
+            ((name, Operation::Query), Scope::One, Some(authorized.grant.show(name)))
+        }
         Endpoint::QueryAcross => {
-            ((&placeholder, Operation::Part), Scope::Across((&authorized.grant, usage), named))
+            let scope = Scope::Across((&authorized.grant, usage), named);
+            ((&placeholder, Operation::Part), scope, None)
         }
         _ => return Err(forbidden()),
     };
     let sent = authorized.describe_unfiltered(id, target, head, body)?;
-    let filter = claims.filter.clone();
-    let (body, parsed) = owner.parse(&sent, move |body| api::with_filter(body, &filter)).await?;
-    let request =
-        Request { body: body.into(), gzipped: false, accepts_gzip: false, ..sent.clone() };
-    let mut reply = scope.ask(router, &request, arrival).await;
+    let envelope = EnvelopeText::of_token(&claims.filter, shown_name, claims.skips_holds());
+    let request = Request { accepts_gzip: false, ..sent.clone() };
+    let mut reply = scope.ask(router, (request.clone(), &envelope), arrival).await;
     if reply.wants.is_some() {
-        let origin = (arrival.received, Some(claims.filter.as_str()));
+        let origin = (arrival.received, Some(&envelope));
         reply = model_query::answer(router, &request, origin, (scope, reply)).await;
     }
     if reply.status != 200 {
         return Ok(reply);
     }
     let memory = owner.namespaces.memory().reserve(Pool::Requests, sent.tenant);
-    let (memory, whole) = (memory.beside(parsed.request_bytes()), reply.body.clone());
+    let (memory, whole) = (memory.beside(sent.body.len() as u64), reply.body.clone());
     memory.grow(COPIES_OF_REPLY * whole.len() as u64)?;
     let body =
         sized(&owner.host, Lane::Query, whole.len(), move || api::without_sizes(&whole)).await;

@@ -25,6 +25,7 @@ mod changes;
 mod console;
 mod deferral;
 mod endpoint;
+mod examples;
 mod facts;
 mod fanout;
 mod filtered;

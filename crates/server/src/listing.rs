@@ -10,7 +10,7 @@ use freshet_model::request::limits::MAX_PAGE_SIZE;
 use freshet_model::{Error, Name, NamePage, TenantId};
 use freshet_ownership::Namespaces;
 use freshet_storage::backup_notes;
-use freshet_storage::list::Wanted;
+use freshet_storage::list::{Wanted, without_holds};
 
 use crate::keys::{Access, Grant, may_begin_a_name};
 use crate::reply::Reply;
@@ -28,6 +28,13 @@ const LARGEST_ONE_IN: u64 = 2;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 const WAIT_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A listing of what has changed.
+#[derive(Clone, Copy)]
+struct Poll {
+    since: i64,
+    with_holds: bool,
+}
+
 /// Answers the list call that has this `query` string.
 pub(crate) async fn answer(
     namespaces: &Namespaces,
@@ -35,7 +42,8 @@ pub(crate) async fn answer(
     query: &str,
 ) -> Result<Reply, Error> {
     let (mut request, include) = (api::parse_list(query)?, api::parse_include(query)?);
-    let since = api::parse_changed_since(query)?;
+    let poll = api::parse_changed_since(query)?;
+    let since = poll.map(|since| Poll { since, with_holds: api::includes_holds(query) });
     if include == Include::Nothing {
         let _memory = reserve(namespaces, grant, request.limit).await?;
         let (page, next) = find(namespaces, grant, (&request, since), false).await?;
@@ -105,7 +113,7 @@ async fn reserve(
 async fn find(
     namespaces: &Namespaces,
     grant: &Grant,
-    (request, since): (&ListRequest, Option<i64>),
+    (request, since): (&ListRequest, Option<Poll>),
     with_deleted: bool,
 ) -> Result<(NamePage, Option<i64>), Error> {
     let full = |text: &str| TenantId::join(grant.tenant_id, text);
@@ -119,9 +127,40 @@ async fn find(
     let Some(since) = since else {
         return Ok((namespaces.list(wanted, after, request.limit).await?, None));
     };
-    let (page, until) = namespaces.list_changed((wanted, since), after, request.limit).await?;
+    let (page, until) = list_changed(namespaces, (wanted, since), after, request.limit).await?;
     // A later page's time would pass over the changes to names before its cursor.
     Ok((page, after.is_none().then_some(until)))
+}
+
+/// Whoever polls goes on to search what has changed, and all of a new legal hold's rows would pass for new ones.
+/// So holds are left out unless they are asked for.
+async fn list_changed(
+    namespaces: &Namespaces,
+    (wanted, Poll { since, with_holds }): (Wanted<'_>, Poll),
+    after: Option<&str>,
+    limit: usize,
+) -> Result<(NamePage, i64), Error> {
+    let context = namespaces.context();
+    let deadline = context.host.now() + MAX_WAIT;
+    let (mut page, until) = namespaces.list_changed((wanted, since), after, limit).await?;
+    if with_holds {
+        return Ok((page, until));
+    }
+    loop {
+        let last = page.names.last().cloned();
+        let judging = Box::pin(without_holds(&context.bucket, page.names));
+        page.names = context.cluster.unless_outage(judging).await??;
+        // The SDKs take a page with no names for the last.
+        let Some(last) = last.filter(|_| page.more && page.names.is_empty()) else {
+            return Ok((page, until));
+        };
+        if context.host.now() >= deadline {
+            return Err(Error::Unavailable(
+                "too many legal holds to list: ask for longer pages".into(),
+            ));
+        }
+        page = namespaces.list_changed((wanted, since), Some(last.as_str()), limit).await?.0;
+    }
 }
 
 /// How many namespaces the key may see, up to `limit`.

@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_api::{ModelQuery, ModelUsage, Reranking};
+use freshet_api::{EnvelopeText, ModelQuery, ModelUsage, Reranking};
 use freshet_governor::Pool;
 use freshet_host::{Instant, Lane, Share};
-use freshet_model::request::EmbedTarget;
 use freshet_model::{Error, Name, VectorAttribute};
+use freshet_storage::features::FORMAT_9;
 
 use crate::endpoint::Operation;
+use crate::examples::read_examples;
 use crate::fanout;
 use crate::forward::Request;
 use crate::handler::{Owner, compress};
@@ -40,49 +41,101 @@ pub(crate) enum Scope<'a> {
 }
 
 impl Scope<'_> {
+    /// Sends `request` in its `envelope`, unless that is empty.
     pub(crate) async fn ask(
         &mut self,
         router: &Router,
-        request: &Request,
+        (request, envelope): (Request, &EnvelopeText),
         arrival: Arrival,
     ) -> Reply {
+        if envelope.is_empty() {
+            return self.send(router, request, arrival).await;
+        }
+        let is_in_upgrade = || !router.owner.cluster.view().roster.all_have(FORMAT_9);
+        let (envelope, was_in_upgrade) = (envelope.clone(), is_in_upgrade());
+        let is_across = matches!(self, Self::Across(..));
+        let enclose = move |body: &[u8]| match was_in_upgrade {
+            true => envelope.around_in_upgrade(body, is_across),
+            false => Ok(envelope.around(body)),
+        };
+        let (body, memory) = match router.owner.parse(&request, enclose).await {
+            Ok(enclosed) => enclosed,
+            Err(error) => return error.into(),
+        };
+        // Only the text is kept. Whoever parses it is charged for that, and may be this node.
+        memory.shrink(memory.bytes().saturating_sub(body.len() as u64));
+        let request = Request { body: body.into(), gzipped: false, ..request };
+        let reply = self.send(router, request, arrival).await;
+        if reply.status == 422
+            && (was_in_upgrade || is_in_upgrade())
+            && EnvelopeText::is_unknown_to_sender_of(&reply.body)
+        {
+            let reason = "with a token, this query needs a node that has yet to be upgraded";
+            return Error::Unavailable(reason.into()).into();
+        }
+        reply
+    }
+
+    async fn send(&mut self, router: &Router, request: Request, arrival: Arrival) -> Reply {
         match self {
-            Self::One => router.route(request, arrival).await,
+            Self::One => router.route(&request, arrival).await,
             Self::Across(rights, named) => {
-                Box::pin(fanout::query(router, *rights, request.clone(), arrival, named)).await
+                Box::pin(fanout::query(router, *rights, request, arrival, named)).await
             }
         }
     }
 }
 
 /// Answers `request`, which was `received` then, and whose `refusal` [wants](Reply::wants) models.
-/// `token_filter` is the one that has been joined to it, if any has.
+/// `envelope` is its token's, if it has one.
 pub(crate) async fn answer(
     router: &Router,
     request: &Request,
-    (received, token_filter): (Instant, Option<&str>),
+    (received, envelope): (Instant, Option<&EnvelopeText>),
     (scope, refusal): (Scope<'_>, Reply),
 ) -> Reply {
-    let (usage, looked_up) = Default::default();
-    let mut answering = Answering { router, request, scope, token_filter, usage, looked_up };
+    let (none, usage) = Default::default();
+    let asker = Asker { router, request, envelope: envelope.unwrap_or(&none) };
+    let mut answering = Answering { router, request, asker, scope, usage };
     let share = Share::new(request.tenant, request.name.as_str());
-    let reply = share.scope(answering.answer(refusal, received)).await;
-    if let Scope::Across(_, named) = answering.scope {
-        named.extend(answering.looked_up);
-        named.sort_unstable();
-        named.dedup();
+    share.scope(answering.answer(refusal, received)).await.unwrap_or_else(Reply::from)
+}
+
+/// Sends the ordinary queries that one request leads to.
+#[derive(Clone, Copy)]
+pub(crate) struct Asker<'a> {
+    router: &'a Router,
+    request: &'a Request,
+    pub(crate) envelope: &'a EnvelopeText,
+}
+
+impl Asker<'_> {
+    pub(crate) async fn ask(
+        self,
+        scope: &mut Scope<'_>,
+        operation: Operation,
+        body: Vec<u8>,
+    ) -> Reply {
+        let request = Request {
+            operation,
+            body: body.into(),
+            gzipped: false,
+            accepts_gzip: false,
+            ..self.request.clone()
+        };
+        // The model's time is not taken from the search's.
+        let now = self.router.owner.host.now();
+        let arrival = Arrival { connected: now, received: now };
+        scope.ask(self.router, (request, self.envelope), arrival).await
     }
-    reply.unwrap_or_else(Reply::from)
 }
 
 struct Answering<'a, 's> {
     router: &'a Router,
     request: &'a Request,
+    asker: Asker<'a>,
     scope: Scope<'s>,
-    token_filter: Option<&'a str>,
     usage: ModelUsage,
-    /// The namespaces in which it has read examples, for its record.
-    looked_up: Vec<Name>,
 }
 
 impl<'a> Answering<'a, '_> {
@@ -92,15 +145,20 @@ impl<'a> Answering<'a, '_> {
         // A parser refused it for this, and has seen no schema.
         if let Some(reranking) = &query.reranking {
             models.reranking(&reranking.model)?;
-            reply = self.ask(query.body()).await;
+            reply = self.ask(&mut query).await;
         }
+        let searched = match &self.scope {
+            Scope::Across((grant, _), named) => named.iter().map(|name| grant.show(name)).collect(),
+            Scope::One => Vec::new(),
+        };
+        query.leave_examples_out(&searched)?;
         for _ in 0..MAX_EMBEDDINGS {
             let Some(vectors) = reply.wants.take() else { break };
             self.embed(&mut query, &vectors).await?;
-            if let Err(refusal) = self.average(&mut query, &vectors).await {
+            if let Err(refusal) = self.average(&mut query, &vectors, &searched).await {
                 return Ok(refusal);
             }
-            reply = self.ask(query.body()).await;
+            reply = self.ask(&mut query).await;
         }
         if reply.wants.is_some() {
             return Err(Error::Unavailable("the namespace's model keeps changing".into()));
@@ -127,69 +185,36 @@ impl<'a> Answering<'a, '_> {
         Ok(compress(host, reply, self.request.accepts_gzip).await)
     }
 
-    async fn ask(&mut self, body: Vec<u8>) -> Reply {
-        self.ask_to(self.request.operation, body).await
+    async fn ask(&mut self, query: &mut ModelQuery) -> Reply {
+        let envelope =
+            &self.asker.envelope.reranking(query.reranking.as_ref().map(|it| &*it.attribute));
+        let asker = Asker { envelope, ..self.asker };
+        asker.ask(&mut self.scope, self.request.operation, query.body()).await
     }
 
-    async fn ask_to(&mut self, operation: Operation, body: Vec<u8>) -> Reply {
-        let request = Request {
-            operation,
-            body: body.into(),
-            gzipped: false,
-            accepts_gzip: false,
-            ..self.request.clone()
-        };
-        // The model's time is not taken from the search's.
-        let now = self.router.owner.host.now();
-        let arrival = Arrival { connected: now, received: now };
-        self.scope.ask(self.router, &request, arrival).await
-    }
-
-    /// Puts the mean of each query's examples in their place.
+    /// Puts the mean of each query's examples in their place. The `searched` namespaces have these `vectors`.
     async fn average(
         &mut self,
         query: &mut ModelQuery,
         vectors: &[VectorAttribute],
+        searched: &[Name],
     ) -> Result<(), Reply> {
-        let queried = match (&self.scope, self.token_filter) {
-            (Scope::Across((grant, _), named), Some(_)) => {
-                named.iter().map(|name| grant.show(name)).collect()
-            }
-            _ => Vec::new(),
-        };
+        let host = &self.router.owner.host;
         for examples in query.examples.clone() {
-            let target = examples.target(vectors)?;
-            let rows = match self.look_up(examples.lookup(target, &[])).await {
-                // A token's filter may name an attribute that only the other namespaces have. It is then null here.
-                Err(refusal) if refusal.status == 400 && !queried.is_empty() => {
-                    self.look_up(examples.lookup(target, &queried)).await?
-                }
-                rows => rows?,
-            };
-            let bytes = self.request.body.len() + rows.as_ref().map_or(0, |it| it.body.len());
-            let (theirs, vector) = (examples.clone(), target.clone());
-            let mean = move || theirs.mean(&vector, rows.as_ref().map(|it| &*it.body));
-            let mean = sized(&self.router.owner.host, Lane::Query, bytes, mean).await?;
-            query.fill_mean(&examples, target, &mean);
+            let (target, began) = (examples.target(vectors)?, host.now());
+            let replies =
+                read_examples(self.asker, &mut self.scope, (&examples, &target), searched).await?;
+            if !replies.is_empty() {
+                *self.usage.lookups.get_or_insert_default() += host.now() - began;
+            }
+            let bytes =
+                self.request.body.len() + replies.iter().map(|it| it.1.len()).sum::<usize>();
+            let (theirs, their_target) = (examples.clone(), target.clone());
+            let mean = move || theirs.mean(&their_target, &replies);
+            let mean = sized(host, Lane::Query, bytes, mean).await?;
+            query.fill_mean(&examples, (&target, vectors), &mean)?;
         }
         Ok(())
-    }
-
-    /// The query's own filters do not hold for its examples, but a token's does.
-    async fn look_up(&mut self, body: Option<Vec<u8>>) -> Result<Option<Reply>, Reply> {
-        let Some(mut body) = body else { return Ok(None) };
-        if let Some(filter) = self.token_filter {
-            body = freshet_api::with_filter(&body, filter)?;
-        }
-        let (host, is_across) = (&self.router.owner.host, matches!(self.scope, Scope::Across(..)));
-        let began = host.now();
-        let reply =
-            self.ask_to(if is_across { Operation::Part } else { Operation::Query }, body).await;
-        *self.usage.lookups.get_or_insert_default() += host.now() - began;
-        if let Scope::Across(_, named) = &self.scope {
-            self.looked_up.extend_from_slice(named);
-        }
-        if reply.status == 200 { Ok(Some(reply)) } else { Err(reply) }
     }
 
     fn caller(&self) -> Caller<'a> {
@@ -207,22 +232,19 @@ impl<'a> Answering<'a, '_> {
         let (caller, asked) = (self.caller(), query.texts.clone());
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (index, text) in asked.iter().enumerate() {
-            let target = EmbedTarget::choose(vectors, &text.attribute, text.model.as_deref())?;
-            groups
-                .entry((target.model, target.vector.dimensions))
-                .or_default()
-                .push((index, target));
+            let (target, model) = text.target(vectors)?;
+            groups.entry((model, target.vector.dimensions)).or_default().push((index, target));
         }
         for ((model, dimensions), members) in groups {
             let mut texts = Vec::from_iter(members.iter().map(|it| asked[it.0].text.as_str()));
             texts.sort_unstable();
             texts.dedup();
-            let (model, began) = (self.router.owner.models.embedding(model)?, caller.host.now());
+            let (model, began) = (self.router.owner.models.embedding(&model)?, caller.host.now());
             let (made, tokens) = model.embed(caller, &texts, dimensions).await?;
             self.usage.note_embedding(caller.host.now() - began, tokens);
             for (index, target) in members {
                 let place = texts.partition_point(|it| *it < asked[index].text.as_str());
-                query.fill(index, target, &made[place]);
+                query.fill(index, &target, &made[place]);
             }
         }
         Ok(())

@@ -142,7 +142,7 @@ fn parameters() -> Value {
         "prefix": parameter("prefix", "query", string(), "Only names that start with this."),
         "page_size": parameter("page_size", "query", page_size, "At most this many names."),
         "limit": parameter("limit", "query", integer_up_to(MAX_LISTED_NAMES), "In place of `page_size`, for longer pages."),
-        "include": parameter("include", "query", one_of(&["usage", "deleted"]), "Sizes, or also deleted namespaces."),
+        "include": parameter("include", "query", one_of(&["usage", "deleted", "holds"]), "Sizes, or also deleted namespaces. `holds` keeps legal holds under `changed_since`."),
         "changed_since": parameter("changed_since", "query", with(string(), "format", "date-time"), "Only namespaces that may have changed since then."),
         "cursor": parameter("cursor", "query", string(), "The `next_cursor` of the page before."),
         "Idempotency-Key": parameter(

@@ -260,3 +260,140 @@ async fn a_tokens_example_may_be_in_a_namespace_that_lacks_an_attribute_of_its_f
         assert!(reply["error"].as_str().is_some_and(|it| it.contains(error)), "{reply}");
     }
 }
+
+async fn holder_of(tenants: &Tenants, key: &Client, asked: Value) -> Client {
+    let (status, reply) = post(key, "/v1/tokens", &asked).await;
+    tenants.client(1, reply["token"].as_str().unwrap_or_else(|| panic!("{status} {reply}")))
+}
+
+/// The ids that `filter` finds in `m`, or the error.
+async fn found(holder: &Client, filter: &Value) -> Value {
+    let query = json!({"filters": filter, "limit": 99});
+    let (_, reply) = post(holder, "/v2/namespaces/m/query", &query).await;
+    let ids = |rows: &Vec<Value>| rows.iter().map(|row| row["id"].clone()).collect();
+    reply["rows"].as_array().map_or(reply["error"].clone(), ids)
+}
+
+#[tokio::test]
+async fn no_header_changes_the_tenant_of_a_token() {
+    let tenants = Tenants::start().await;
+    let (admin, id) = (tenants.cluster.client(0), "1".repeat(20));
+    let picking = |client: &Client| client.clone().with_header("freshet-tenant", &id);
+    fill(&picking(&admin), "walled", true).await;
+    let filter = json!(["$namespace", "NotEq", format!("@{id}.walled")]);
+    let asked = json!({"prefix": format!("@{id}."), "filters": filter});
+    let holder = holder_of(&tenants, &admin, asked).await;
+    let all = json!({"prefix": "", "limit": 9});
+    assert_eq!(post(&holder, "/v2/query", &all).await.1["rows"], json!([]));
+    assert_eq!(post(&picking(&holder), "/v2/query", &all).await.0, 403);
+
+    let asked = json!({"prefix": "", "filters": ["And", []]});
+    let holder = holder_of(&tenants, &picking(&admin), asked).await;
+    assert_eq!(status(&picking(&holder), "walled").await, 200, "it may name its own");
+}
+
+#[tokio::test]
+async fn a_tokens_filter_is_bound_once_and_apart_from_the_query() {
+    let tenants = Tenants::start().await;
+    let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    fill(&key, "m", true).await;
+    let listed = json!(["id", "In", {"$select": "id", "filters": ["readers", "Contains", "ann"]}]);
+    let long = json!(["text", "NotIn", vec!["a long list of words"; 180]]);
+    let filter = json!(["And", [listed, listed, listed, long, ["$namespace", "Eq", "m"]]]);
+    let holder = holder_of(&tenants, &key, json!({"namespace": "m", "filters": filter})).await;
+
+    // Its subqueries count against no limit of the query's, and its names mean what they did.
+    let own = json!({"limit": 1, "filters": ["And", [["unknown", "NotEq", 1], listed, listed]]});
+    let many = json!({"queries": vec![own; 16], "unknown_attributes": "null"});
+    let (_, reply) = post(&holder, "/v2/namespaces/m/query", &many).await;
+    assert_eq!(reply["results"][15]["rows"], json!([{"id": 2}]), "{reply}");
+
+    // A copy for each of these would be too large to send on, and get a 413.
+    let selects = json!(["Or", vec![json!(["doc", "In", {"$select": "doc"}]); 8000]]);
+    let refusal = found(&holder, &selects).await;
+    assert!(refusal.as_str().unwrap().contains("at most 32 `$select`s"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_subquery_of_the_lists_that_a_token_hides_is_refused_and_not_taken_for_empty() {
+    let tenants = Tenants::start().await;
+    let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    let list = |id, of, sealed| json!({"id": id, "of": of, "readers": ["ann"], "sealed": sealed});
+    let chunk = |id, doc| json!({"id": id, "doc": doc});
+    let rows =
+        [chunk(1, "lease"), chunk(2, "memo"), list(3, "lease", false), list(4, "memo", true)];
+    assert_eq!(post(&key, "/v2/namespaces/m", &json!({"upsert_rows": rows})).await.0, 200);
+    let lists = json!(["readers", "Contains", "ann"]);
+    let readable = json!(["doc", "In", {"$select": "of", "filters": lists}]);
+    let sealed = json!({"$select": "of", "filters": ["sealed", "Eq", true]});
+    let unsealed = json!(["And", [readable, ["doc", "NotIn", sealed]]]);
+    assert_eq!(found(&key, &unsealed).await, json!([1]));
+
+    let holder = holder_of(&tenants, &key, json!({"namespace": "m", "filters": readable})).await;
+    assert_eq!(found(&holder, &readable).await, json!([1, 2]));
+    for filter in [&unsealed, &json!(["Not", ["doc", "In", sealed]])] {
+        let refusal = found(&holder, filter).await;
+        assert!(refusal.as_str().is_some_and(|it| it.contains("hides the rows")), "{refusal}");
+    }
+    // Both remedies that the refusal names.
+    let wider = json!({"namespace": "m", "filters": ["Or", [readable, lists]]});
+    assert_eq!(found(&holder_of(&tenants, &key, wider).await, &unsealed).await, json!([1]));
+    let holder = holder_of(&tenants, &key, json!({"namespace": "m", "filters": unsealed})).await;
+    assert_eq!(found(&holder, &Value::Null).await, json!([1]));
+}
+
+#[tokio::test]
+async fn a_token_reaches_a_legal_hold_only_if_its_maker_named_it() {
+    let tenants = Tenants::start().await;
+    let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    fill(&key, "m", true).await;
+    let hold = json!({"branch_from_namespace": "m", "read_only": true});
+    assert_eq!(post(&key, "/v2/namespaces/m-hold", &hold).await.0, 200);
+    let like = json!(["vector", "kNN", {"like": [{"$namespace": "m-hold", "id": 2}]}]);
+    for (asked, expected) in [(json!({"prefix": "m"}), 404), (json!({"namespace": "m-hold"}), 200)]
+    {
+        let token = token(&key, asked).await;
+        for holder in [0, 1].map(|node| tenants.client(node, &token)) {
+            assert_eq!(status(&holder, "m-hold").await, expected);
+            for query in [
+                json!({"namespaces": ["m-hold"], "limit": 1}),
+                json!({"namespaces": [if expected == 200 { "m-hold" } else { "m" }], "rank_by": like, "limit": 1}),
+            ] {
+                assert_eq!(post(&holder, "/v2/query", &query).await.0, expected, "{query}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn like_across_namespaces_counts_once_for_each_against_its_keys_rate() {
+    let tenants = Tenants::start().await;
+    let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    let names = ["a", "b", "c", "d", "e"];
+    futures::future::join_all(names.map(|name| fill(&key, name, false))).await;
+    let flags = "acme --access read --max-requests-per-second 10";
+    let reader = tenants.client(0, &tenants.mint_as_given(flags).await);
+    let like = json!(["vector", "kNN", {"like": [{"$namespace": "a", "id": 2}]}]);
+    // Each takes half a second of the rate, so a slow machine can only help.
+    for _ in 0..6 {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        let query = json!({"namespaces": names, "rank_by": like, "limit": 1});
+        assert_eq!(post(&reader, "/v2/query", &query).await.0, 200);
+    }
+}
+
+#[tokio::test]
+async fn a_tokens_performance_is_the_same_whatever_the_hidden_rows_cost() {
+    let tenants = Tenants::start().await;
+    let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    futures::join!(fill(&key, "m-1", false), fill(&key, "m-2", false));
+    let ids = Vec::from_iter(100..30_000);
+    let vectors = vec![[0, 1]; ids.len()];
+    let hidden = json!({"id": ids, "text": vec!["secret notice"; ids.len()], "vector": vectors});
+    assert_eq!(post(&key, "/v2/namespaces/m-2", &json!({"upsert_columns": hidden})).await.0, 200);
+    let holder = tenants.client(1, &token(&key, json!({"prefix": "m-"})).await);
+    let query = json!({"filters": ["text", "IGlob", "*SECRET*"], "limit": 1});
+    let (_, bare) = post(&holder, "/v2/namespaces/m-1/query", &query).await;
+    assert_eq!(bare["performance"]["query_execution_ms"], 0);
+    assert_eq!(post(&holder, "/v2/namespaces/m-2/query", &query).await.1, bare);
+}

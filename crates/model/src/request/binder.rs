@@ -1,11 +1,12 @@
 //! What all the parts of one request are bound with.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::fmt::Display;
 
-use super::excerpt;
 use super::limits::{MAX_PATTERNS, MAX_SELECTS};
-use crate::{AttributeId, Error, Field, NAMESPACE, ScalarType, Schema, ValueType, refuse};
+use super::nesting::{AMBIGUOUS, is_ambiguous};
+use super::{Confinement, excerpt};
+use crate::{AttributeId, Error, Field, Filter, NAMESPACE, ScalarType, Schema, ValueType, refuse};
 
 /// What a filter selects rows for. One that changes them is held to stricter rules.
 #[derive(Clone, Copy, PartialEq)]
@@ -19,6 +20,9 @@ pub(super) struct Binder<'a> {
     pub purpose: Purpose,
     /// While a highlight's ranking is bound, the attribute that `$fragment` stands for.
     pub fragment: Cell<Option<AttributeId>>,
+    confinement: Option<&'a Confinement>,
+    /// Its filter, once that has been bound.
+    visible: OnceCell<Filter>,
     patterns: Cell<usize>,
     selects: Cell<usize>,
     may_select: Cell<bool>,
@@ -34,6 +38,8 @@ impl<'a> Binder<'a> {
             schema,
             purpose,
             fragment: Cell::new(None),
+            confinement: None,
+            visible: OnceCell::new(),
             patterns: Cell::new(0),
             selects: Cell::new(0),
             may_select: Cell::new(false),
@@ -41,6 +47,25 @@ impl<'a> Binder<'a> {
             ties_match: Cell::new(false),
             has_ties: Cell::new(false),
         }
+    }
+
+    /// For a query, which may have come with a token.
+    pub fn for_query(schema: &'a Schema, confinement: Option<&'a Confinement>) -> Self {
+        Self { confinement, ..Self::new(schema, Purpose::Query) }
+    }
+
+    /// Those of the rows that pass `filter` which the request may see. `None` stands for all rows. Whatever chooses
+    /// rows must go through this.
+    pub fn confine(&self, filter: Option<Filter>) -> Result<Option<Filter>, Error> {
+        let Some(confinement) = self.confinement else { return Ok(filter) };
+        let visible = match self.visible.get() {
+            Some(visible) => visible,
+            None => confinement.bind(self.schema).map(|it| self.visible.get_or_init(|| it))?,
+        };
+        Ok(Some(match filter {
+            Some(own) => Filter::And(vec![visible.clone(), own]),
+            None => visible.clone(),
+        }))
     }
 
     /// The name of the attribute that `name` stands for, which is usually itself.
@@ -134,6 +159,7 @@ pub(super) fn find_field(schema: &Schema, name: &str) -> Result<(Field, ValueTyp
         return Ok((Field::Id, ValueType { element: schema.id, array: false }));
     }
     match schema.attribute(name) {
+        _ if is_ambiguous(schema, name) => Err(AMBIGUOUS),
         Some((_, it)) if it.packing.is_some() => {
             Err("a sparse vector or multi-vector cannot be used here")
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::Literal;
 use super::binder::{Binder, Purpose, filterable_field, find_field, in_key};
+use super::nesting::{AMBIGUOUS, is_ambiguous};
 use super::pattern::PatternRequest;
 use super::text::{TextField, TokenRequest};
 use crate::operator::Expects;
@@ -87,6 +88,9 @@ impl Expression {
             Self::And(parts) => Filter::And(all(parts)?),
             Self::Or(parts) => Filter::Or(all(parts)?),
             Self::Not(part) => Filter::Not(Box::new(binder.negated(|| part.bind(binder))?)),
+            Self::Compare(name, ..) if is_ambiguous(binder.schema, name) => {
+                return Err(in_key(name, AMBIGUOUS));
+            }
             Self::Compare(
                 name,
                 operator @ (Operator::Eq | Operator::NotEq),
@@ -271,7 +275,8 @@ impl<'a> Comparison<'a> {
             return Err(self.mismatch(format!("`{name}`, which is {selected}")));
         }
         let bind = || {
-            let select = Select { field, filter: request.filter.bind(binder)? };
+            let filter = binder.confine(Some(request.filter.bind(binder)?))?;
+            let select = Select { field, filter: filter.expect("it was given one") };
             Ok(Filter::Selected(self.field, self.field_type.element, Arc::new(select)))
         };
         match self.operator.is_negated() {

@@ -3,18 +3,19 @@
 //! It has every attribute that any of them has, and the rows of the others are null there. Where two
 //! namespaces disagree about an attribute, a query is refused only if the difference matters to it.
 
+use super::by_text::{add_stand_in, vectors_of};
 use super::limits::MAX_ATTRIBUTES_EVER;
 use super::{QueryRequest, excerpt};
 use crate::{
-    Attribute, Computation, Document, Error, Name, Output, Query, ScalarType, Schema,
-    VectorAttribute, Vectors, refuse,
+    Attribute, Computation, Error, Name, Output, Query, ScalarType, Schema, VectorAttribute, refuse,
 };
 
 /// Together with one namespace's own, they must still have a [`VectorId`](crate::VectorId) each.
 const MAX_JOINT_VECTORS: usize = 128;
 
 /// The union of some namespaces' schemas.
-pub struct JointSchema {
+pub struct JointSchema<'a> {
+    members: Vec<(&'a Name, &'a Schema)>,
     /// It allows all that any of them does.
     schema: Schema,
     clashes: Vec<Clash>,
@@ -30,6 +31,8 @@ struct Clash {
 #[derive(Clone, Copy, PartialEq)]
 enum Respect {
     Type,
+    /// It is `int` in some, and has widened to `float` in others.
+    Width,
     /// The name may lead into a `json` value there, but is no path of it.
     Nesting,
     Metric,
@@ -41,13 +44,13 @@ enum Respect {
     Fuzzy,
 }
 
-impl JointSchema {
+impl<'a> JointSchema<'a> {
     /// Joins the schemas of at least one namespace. It refuses ids of different types.
-    pub fn new(mut schemas: Vec<(&Name, &Schema)>) -> Result<Self, Error> {
+    pub fn new(mut schemas: Vec<(&'a Name, &'a Schema)>) -> Result<Self, Error> {
         // What an unsettled schema says of ids and metrics may be a stand-in.
         schemas.sort_by_key(|(name, schema)| (schema.unsettled, schema.untyped_id, *name));
         let (first, schema) = schemas[0];
-        let mut joint = Self { schema: schema.clone(), clashes: Vec::new() };
+        let mut joint = Self { members: Vec::new(), schema: schema.clone(), clashes: Vec::new() };
         let dropped = schema.attributes.iter().filter(|it| it.dropped).count();
         for &(name, other) in &schemas[1..] {
             if other.id != schema.id && !other.untyped_id {
@@ -67,7 +70,7 @@ impl JointSchema {
             }
         }
         schemas.iter().for_each(|(name, member)| joint.check_nesting(name, member));
-        Ok(joint)
+        Ok(Self { members: schemas, ..joint })
     }
 
     /// What `member` lacks is null in its rows, unless they may have it inside a `json` value. Only a path of that
@@ -100,11 +103,21 @@ impl JointSchema {
         let ours = &mut self.schema.attributes[usize::from(id.0)];
         // The joint one must be `json` too, or its undeclared paths would pass for unknown attributes.
         if theirs.element == ScalarType::Json && ours.element != ScalarType::Json {
-            *ours = theirs.for_another_schema();
-            return self.note(namespace, &theirs.name, Respect::Type);
+            if !std::mem::replace(ours, theirs.for_another_schema()).untyped {
+                self.note(namespace, &theirs.name, Respect::Type);
+            }
+            return;
+        }
+        // As in a write, an empty array is `json` too.
+        if theirs.untyped && ours.element == ScalarType::Json {
+            return;
         }
         if ours.untyped && theirs.array && theirs.packing.is_none() {
             (ours.element, ours.untyped) = (theirs.element, theirs.untyped);
+        }
+        let is_widened = widens_to(ours, theirs) || widens_to(theirs, ours);
+        if is_widened {
+            ours.element = ScalarType::Float;
         }
         let searching = |it: &Attribute| it.text_options().map(|it| (it.analysis(), it.parameters));
         let differences = [
@@ -113,8 +126,9 @@ impl JointSchema {
                 ours.array != theirs.array
                     || ours.packing != theirs.packing
                     || ours.as_path() != theirs.as_path()
-                    || ours.element != theirs.element && !theirs.untyped,
+                    || ours.element != theirs.element && !theirs.untyped && !is_widened,
             ),
+            (Respect::Width, is_widened),
             (Respect::FullTextSearch, searching(ours) != searching(theirs)),
             (Respect::Filterable, ours.filterable != theirs.filterable),
             (Respect::Glob, ours.glob != theirs.glob),
@@ -157,9 +171,26 @@ impl JointSchema {
         }
     }
 
+    /// Lets integers count as floats where another namespace has those, as they would in one namespace. Says whether
+    /// `request` reads any such, which every part must then do under the joint schema.
+    pub fn widen(&mut self, request: &QueryRequest) -> bool {
+        let widened =
+            Vec::from_iter(self.clashes.extract_if(.., |it| it.respect == Respect::Width));
+        if widened.is_empty() {
+            return false;
+        }
+        let mut narrowed = self.schema.clone();
+        widened.iter().for_each(|clash| clash.withdraw(&mut narrowed));
+        request.bind(&narrowed).is_err()
+    }
+
     /// Checks `request`, and refuses it if it relies on anything in which the namespaces differ.
-    pub fn bind(self, request: &QueryRequest) -> Result<(Schema, Vec<Query>), Error> {
-        let queries = request.bind(&self.schema)?;
+    pub fn bind(mut self, request: &QueryRequest) -> Result<(Schema, Vec<Query>), Error> {
+        request.0.iter().try_for_each(|it| add_stand_in(&mut self.schema, &self.members, it))?;
+        let queries = request.bind(&self.schema).map_err(|error| match error {
+            Error::NeedsModels(_) => Error::NeedsModels(vectors_of(&self.members)),
+            other => other,
+        })?;
         let does_without = |count: &usize| {
             let mut narrowed = self.schema.clone();
             self.clashes[..*count].iter().for_each(|clash| clash.withdraw(&mut narrowed));
@@ -187,7 +218,7 @@ impl JointSchema {
         queries.iter().any(|query| {
             let Output::Rows { projection, .. } = &query.output else { return false };
             match respect {
-                Respect::Type => {
+                Respect::Type | Respect::Width => {
                     attribute.is_some_and(|(id, _)| projection.attributes.contains(&id))
                         || vector.is_some_and(|(id, _)| projection.vectors.contains(&id))
                 }
@@ -199,6 +230,13 @@ impl JointSchema {
             }
         })
     }
+}
+
+/// Whether a namespace whose attribute is `narrow` could come to have `wide` in its place.
+pub(super) fn widens_to(narrow: &Attribute, wide: &Attribute) -> bool {
+    (narrow.element, wide.element) == (ScalarType::Int, ScalarType::Float)
+        && narrow.array == wide.array
+        && [narrow, wide].iter().all(|it| it.packing.is_none() && it.as_path().is_none())
 }
 
 impl Clash {
@@ -213,9 +251,11 @@ impl Clash {
         let Some((id, _)) = schema.attribute(&self.attribute) else { return };
         let attribute = &mut schema.attributes[usize::from(id.0)];
         match self.respect {
-            Respect::Type | Respect::Nesting | Respect::Metric | Respect::Model => {
-                attribute.dropped = true
-            }
+            Respect::Type
+            | Respect::Width
+            | Respect::Nesting
+            | Respect::Metric
+            | Respect::Model => attribute.dropped = true,
             Respect::FullTextSearch => attribute.full_text_search = None,
             Respect::Filterable => attribute.filterable = false,
             Respect::Glob => attribute.glob = false,
@@ -228,7 +268,7 @@ impl Clash {
 impl Respect {
     fn name(self) -> &'static str {
         match self {
-            Self::Type => "type",
+            Self::Type | Self::Width => "type",
             Self::Nesting => "nesting",
             Self::Metric => "`distance_metric`",
             Self::Model => "model",
@@ -237,35 +277,6 @@ impl Respect {
             Self::Glob => "`glob` setting",
             Self::Regex => "`regex` setting",
             Self::Fuzzy => "`fuzzy` setting",
-        }
-    }
-}
-
-impl Schema {
-    /// This schema, grown by all that only `joint` has. What is stored reads the same under it.
-    pub fn extended_to(&self, joint: &Self) -> Self {
-        let lacks = |name| self.attribute(name).is_none() && self.vector_named(name).is_none();
-        let mut extended = self.clone();
-        let attributes = joint.live_attributes().map(|(_, it)| it);
-        extended
-            .attributes
-            .extend(attributes.filter(|it| lacks(&it.name)).map(Attribute::for_another_schema));
-        let vectors = joint.live_vectors().map(|(_, it)| it).filter(|it| lacks(&it.name));
-        vectors.for_each(|vector| extended.add_nullable_vector(vector.clone()));
-        extended
-    }
-
-    /// Gives the attributes of `document`, which is of the schema `own`, the numbers that they have here.
-    pub fn adopt(&self, document: &mut Document, own: &Self) {
-        document.attributes.retain_mut(|(id, _)| {
-            let ours = own.attribute_at(*id).and_then(|it| self.attribute(&it.name));
-            ours.inspect(|(ours, _)| *id = *ours).is_some()
-        });
-        document.attributes.sort_unstable_by_key(|(id, _)| *id);
-        for (id, vector) in std::mem::replace(&mut document.vectors, Vectors::NONE).iter() {
-            if let Some((ours, _)) = own.vector(id).and_then(|it| self.vector_named(&it.name)) {
-                document.vectors.set(ours, vector.clone());
-            }
         }
     }
 }

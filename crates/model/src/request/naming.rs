@@ -27,14 +27,25 @@ pub struct NamespaceKeys {
     pub is_grouped: bool,
 }
 
+impl NamespaceKeys {
+    /// The same among the keys that are left once `query`, which no longer has `$namespace`, is bound to `schema`.
+    #[must_use]
+    pub fn under(self, query: &Subquery, schema: &Schema) -> Self {
+        let OutputRequest::Rows { rank_by: RankBy::Fields(keys), .. } = &query.output else {
+            return self;
+        };
+        let is_kept = |(name, _): &&(String, bool)| !query.takes_for_null(schema, name);
+        let shift = |(place, way)| (keys.iter().take(place).filter(is_kept).count(), way);
+        Self { sort_key: self.sort_key.map(shift), ..self }
+    }
+}
+
 /// Makes `request` the one for the namespace `name`. If it spoke of `$namespace` at all, this gives each query's keys.
 pub fn put_namespace(
     request: &mut QueryRequest,
     name: &Name,
 ) -> Result<Option<Vec<NamespaceKeys>>, Error> {
-    let text = ValueType { element: ScalarType::String, array: false };
-    let attribute = Attribute { regex: true, fuzzy: true, ..Attribute::new(STAND_IN, text) };
-    let schema = Schema::new(ScalarType::Uint, Vec::new(), vec![attribute]);
+    let schema = stand_in_schema();
     // As in binding, probes only repeat the others' patterns.
     let [own, of_probes] = [(); 2].map(|()| Binder::new(&schema, Purpose::Query));
     let mut naming = Naming { name: name.as_str().into(), binder: &own, is_used: false };
@@ -43,7 +54,27 @@ pub fn put_namespace(
         naming.binder = if query.is_probe { &of_probes } else { &own };
         keys.push(naming.query(query)?);
     }
+    if let Some(mut envelope) = request.0.first().and_then(|it| it.envelope.as_deref()).cloned()
+        && let Some(token) = envelope.confinement.as_mut().filter(|it| it.speaks_of_namespace())
+    {
+        (token.namespace, naming.is_used) = (Some(name.clone()), true);
+        request.set_envelope(envelope);
+    }
     Ok(naming.is_used.then_some(keys))
+}
+
+/// `filter` as it is in the namespace `name`.
+pub(super) fn with_namespace(filter: &Expression, name: &Name) -> Result<Expression, Error> {
+    let (schema, mut filter) = (stand_in_schema(), filter.clone());
+    let binder = &Binder::new(&schema, Purpose::Query);
+    Naming { name: name.as_str().into(), binder, is_used: false }.filter(&mut filter)?;
+    Ok(filter)
+}
+
+fn stand_in_schema() -> Schema {
+    let text = ValueType { element: ScalarType::String, array: false };
+    let attribute = Attribute { regex: true, fuzzy: true, ..Attribute::new(STAND_IN, text) };
+    Schema::new(ScalarType::Uint, Vec::new(), vec![attribute])
 }
 
 struct Naming<'a> {

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use super::aggregate::bind_aggregates;
 use super::binder::{Binder, Purpose, filterable_field, find_field};
+use super::by_text::embedded_by;
 use super::packed::{bind_multi, multi_metric};
 use super::settling::check_same_metric;
 use super::{
-    AggregateRequest, Collapse, ComputeRequest, Expression, GroupRequest, Literal, PerGroup,
-    ScoreRequest, VectorSource, excerpt,
+    AggregateRequest, Collapse, ComputeRequest, Envelope, Expression, GroupRequest, Literal,
+    PerGroup, ScoreRequest, VectorSource, excerpt,
 };
 use crate::{
     ClusterShare, Cursor, Effort, Error, Field, Filter, Id, Metric, Output, Projection, Query,
@@ -47,6 +48,8 @@ pub struct Subquery {
     pub is_profiled: bool,
     /// What is taken out of its rows once they are found, if anything.
     pub trim: Option<Box<Trim>>,
+    /// That of its request, if that has one.
+    pub envelope: Option<Arc<Envelope>>,
 }
 
 /// See [`Subquery::trim`].
@@ -159,10 +162,12 @@ impl QueryRequest {
     /// Checks every query against `schema`.
     pub fn bind(&self, schema: &Schema) -> Result<Vec<Query>, Error> {
         // Probes only repeat the others' patterns, and so are counted apart.
-        let [own, of_probes] = [(); 2].map(|()| Binder::new(schema, Purpose::Query));
-        let queries =
-            self.0.iter().map(|it| it.bind_with(if it.is_probe { &of_probes } else { &own }));
-        let queries = queries.collect::<Result<Vec<_>, _>>()?;
+        let [own, of_probes] = [(); 2].map(|()| Binder::for_query(schema, self.confinement()));
+        let bind = |query: &Subquery| {
+            let bound = query.bind_with(if query.is_probe { &of_probes } else { &own })?;
+            query.check_reranked(&bound, schema).map(|()| bound)
+        };
+        let queries = self.0.iter().map(bind).collect::<Result<Vec<_>, _>>()?;
         if self.0.iter().any(|subquery| subquery.is_fused) {
             check_fused_names(&queries, schema)?;
         }
@@ -193,7 +198,7 @@ impl RecallRequest {
 impl Subquery {
     /// Checks it against `schema`.
     pub fn bind(&self, schema: &Schema) -> Result<Query, Error> {
-        self.bind_with(&Binder::new(schema, Purpose::Query))
+        self.bind_with(&Binder::for_query(schema, self.confinement()))
     }
 
     /// Only the vectors of a [joint](super::JointSchema) schema can differ in their metrics.
@@ -250,11 +255,21 @@ impl Subquery {
                 bind_aggregates(aggregates, groups.as_ref(), schema)?
             }
         };
+        self.add_filter(output, binder)
+    }
+
+    fn add_filter(&self, output: Output, binder: &Binder) -> Result<Query, Error> {
         let bind = |filter: &Expression| binder.with_subqueries(|| filter.bind(binder));
-        let mut query = Query { filter: self.filter.as_ref().map(bind).transpose()?, output };
-        if self.has_among {
-            let Some(Filter::And(parts)) = &query.filter else { unreachable!("it was joined") };
-            let among = Arc::new(parts[0].clone());
+        let own = self.filter.as_ref().map(bind).transpose()?;
+        let among = match &own {
+            Some(Filter::And(parts)) if self.has_among => parts.first().cloned(),
+            _ => None,
+        };
+        let mut query = Query { filter: binder.confine(own)?, output };
+        // If a token's words were counted in all rows, a score would tell how many of the hidden ones have a word.
+        if query.scores().next().is_some()
+            && let Some(among) = binder.confine(among)?.map(Arc::new)
+        {
             query.change_keyword_queries(|it| it.among = Some(among.clone()));
         }
         Ok(query)
@@ -266,6 +281,7 @@ impl RankBy {
         let schema = binder.schema;
         match self {
             Self::Nearest { name, vector, exact, source } => {
+                let name = searched_vector(schema, name, source, vector);
                 source.check(schema, name, vector)?;
                 let Some(attribute) = schema.vector_for(name, vector)? else {
                     let problem = find_field(schema, name).err().unwrap_or("not a vector");
@@ -289,6 +305,18 @@ impl RankBy {
             }
         }
     }
+}
+
+/// The name of the vector that `name` stands for: itself, or the embedding of that text which `query` belongs with.
+fn searched_vector<'a>(
+    schema: &'a Schema,
+    name: &'a str,
+    source: &'a VectorSource,
+    query: &Vector,
+) -> &'a str {
+    let VectorSource::Model(model) = source else { return name };
+    let own = embedded_by(schema, name, model).find(|it| it.dimensions as usize == query.0.len());
+    own.map_or(name, |it| &it.name)
 }
 
 fn sort_key(schema: &Schema, name: &str) -> Result<Field, Error> {

@@ -7,6 +7,7 @@ use super::limits::{
     MAX_FINAL_SIGMAS, MAX_GIVEN_TOKEN_BYTES, MAX_NEAR_PHRASES, MAX_NEAR_TOKENS, MAX_NEAR_WITHIN,
     MAX_QUERY_TEXT_CHARS,
 };
+use super::nesting::{AMBIGUOUS, is_ambiguous};
 use super::{Literal, excerpt};
 use crate::text::{Analysis, Ends, Fragmenting, QueryText, TextOptions, TokenRule, TokenTest};
 use crate::{AttributeId, Bm25, Error, Field, Filter, Score, ValueTest, refuse};
@@ -77,6 +78,7 @@ impl<'a> TextField<'a> {
         let found =
             binder.schema.attribute(binder.resolve(name)).map(|(id, it)| (id, it.text_options()));
         let problem = match found {
+            _ if is_ambiguous(binder.schema, name) => AMBIGUOUS,
             Some((attribute, Some(options))) => {
                 let analysis = options.analysis();
                 return Ok(Self { name, context, binder, attribute, options, analysis });

@@ -22,6 +22,11 @@ impl QueryRequest {
 }
 
 impl Subquery {
+    /// Whether `name` is an unknown attribute, which it takes to be null.
+    pub(super) fn takes_for_null(&self, schema: &Schema, name: &str) -> bool {
+        self.unknown_is_null && Known(schema).lacks(name)
+    }
+
     pub(super) fn without_unknown(&self, schema: &Schema) -> Self {
         let (known, mut query) = (Known(schema), Self { unknown_is_null: false, ..self.clone() });
         query.filter.iter_mut().for_each(|filter| known.filter(filter));

@@ -42,7 +42,9 @@ async fn answer_divided(
     request: &QueryRequest,
     was_cold: bool,
 ) -> Result<QueryOutcome, Failure> {
-    let Live { snapshot, updated_at, .. } = replica.fresh(freshness, call.deadline).await?;
+    let live = replica.fresh(freshness, call.deadline).await?;
+    replica.check_hold(request, &live)?;
+    let Live { snapshot, updated_at, .. } = live;
     let queries = bind(replica.context(), request, &snapshot).await?;
     let _hold = replica.context().holds.for_query(&snapshot);
     replica.note_query();

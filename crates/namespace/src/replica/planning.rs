@@ -25,10 +25,9 @@ pub(crate) async fn bind(
     request: &QueryRequest,
     snapshot: &Snapshot,
 ) -> Result<Vec<Query>, Error> {
-    let mut filters = request.0.iter().flat_map(|it| &it.filter);
     if !snapshot.schema().stamps_rows
         && !context.tracks_changes()
-        && filters.any(Expression::compares_stamps)
+        && request.filters().any(Expression::compares_stamps)
     {
         // New rows get none either, so a poll would silently find nothing.
         refuse!(

@@ -62,11 +62,13 @@ impl Replica {
         self: &'a Arc<Self>,
         freshness: &impl Freshness,
         deadline: Instant,
-        Live { snapshot, updated_at, .. }: Live,
+        live: Live,
         request: &QueryRequest,
         mut queries: Vec<Query>,
         was_cold: bool,
     ) -> Result<QueryOutcome, Failure> {
+        self.check_hold(request, &live)?;
+        let Live { snapshot, updated_at, .. } = live;
         let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
         let _hold = self.context.holds.for_query(&snapshot);
         self.note_query();
@@ -109,6 +111,20 @@ impl Replica {
             lacking: Vec::new(),
             notes,
         })
+    }
+
+    /// Whether the namespace, whose documents are `live`, is a legal hold.
+    pub(crate) fn is_hold(&self, live: &Live) -> Result<bool, Error> {
+        self.read(|state| state.properties.is_hold(live.created_at..=live.updated_at))
+    }
+
+    /// A legal hold is missing to a `request` whose token did not name it.
+    pub(crate) fn check_hold(&self, request: &QueryRequest, live: &Live) -> Result<(), Error> {
+        if request.skips_hold() && self.is_hold(live)? {
+            Err(not_found(&self.name))
+        } else {
+            Ok(())
+        }
     }
 
     /// Describes the namespace, schema included.

@@ -190,12 +190,24 @@ impl Merging {
     }
 
     /// Checks the request against all the schemas together, once every part has given its own. Gives
-    /// the parts that could do nothing without the joint schema. `body` is the request's JSON.
-    pub fn join_schemas(&mut self, body: &[u8]) -> Result<Vec<usize>, Error> {
+    /// the parts that could do nothing without the joint schema. `body` is the request's JSON, and `may_widen` says that
+    /// every part's build can read integers as floats.
+    pub fn join_schemas(&mut self, body: &[u8], may_widen: bool) -> Result<Vec<usize>, Error> {
         if self.bound.is_none() || self.schemas.len() > 1 {
             let schemas = self.schemas.values().map(|(first, it)| (&self.names[*first], &**it));
-            let bind = || JointSchema::new(schemas.collect())?.bind(&self.request);
-            let (schema, queries) = self.memory.cover(bind)??;
+            let bind = || {
+                let mut joint = JointSchema::new(schemas.collect())?;
+                let reads_widened = may_widen && joint.widen(&self.request);
+                joint.bind(&self.request).map(|bound| (bound, reads_widened))
+            };
+            let ((schema, queries), reads_widened) = self.memory.cover(bind)??;
+            if reads_widened {
+                self.forget_results();
+            }
+            // No part has searched yet if an attribute is unknown.
+            for (keys, query) in self.namespace_keys.iter_mut().flatten().zip(&self.request.0) {
+                *keys = keys.under(query, &schema);
+            }
             self.bound = Some((Arc::new(schema), queries));
         }
         if let Some((joint, _)) = &self.bound
@@ -205,6 +217,14 @@ impl Merging {
             self.joint = Some(self.memory.cover(narrow)?.map_or_else(|| joint.clone(), Arc::new));
         }
         Ok(self.parts.iter().filter(|(_, part)| part.needs_schema).map(|it| *it.0).collect())
+    }
+
+    /// Has every part begin again, under the joint schema.
+    fn forget_results(&mut self) {
+        self.parts.values_mut().for_each(|it| (it.needs_schema, it.is_counted) = (true, false));
+        self.partials.fill_with(Partial::default);
+        self.statistics = Statistics::default();
+        self.memory.shrink(std::mem::take(&mut self.partial_bytes));
     }
 
     /// Ends the merging. For each part that has rows to read, it gives their positions in each query.
@@ -259,7 +279,10 @@ impl Merging {
         let stamps =
             self.parts.iter().map(|(number, it)| (self.names[*number].clone(), it.updated_at));
         let stamps = Stamps::Each(stamps.collect());
-        let lacks = |part: &Part| queries.iter().any(|it| !it.can_rank(&schema, &part.schema));
+        let lacks = |part: &Part| {
+            let mut all = self.request.0.iter().zip(&queries);
+            all.any(|(asked, bound)| !asked.can_rank(bound, &schema, &part.schema))
+        };
         let lacking = self.parts.iter().filter(|(_, part)| lacks(part));
         let lacking = lacking.map(|(number, _)| self.names[*number].clone()).collect();
         let notes = Notes::of(&self.request, std::mem::take(&mut self.profile));

@@ -42,8 +42,8 @@ pub(crate) fn placeholder() -> Name {
     Name::new("_").expect("it is a valid name")
 }
 
-/// Answers `request`, whose name is the [`placeholder`]. Leaves in `named` the namespaces that the query is of,
-/// even if it fails or is dropped.
+/// Answers `request`, whose name is the [`placeholder`]. Adds to `named` the namespaces that the query is of,
+/// even if it fails or is dropped. Those that a request has `named` already count against its key's rate no more.
 pub(crate) async fn query(
     router: &Router,
     (grant, usage): (&Grant, &Usage),
@@ -80,12 +80,15 @@ async fn answer(
     cursors.resize(request.0.len(), None);
     cursors.iter_mut().flatten().for_each(|name| *name = grant.resolve(name));
     let names = select(router, grant, &namespaces).await?;
-    named.clone_from(&names);
+    let counted = named.len().max(1);
+    named.extend_from_slice(&names);
+    named.sort_unstable();
+    named.dedup();
     if !names.iter().all(|name| grant.covers(name)) {
         return Err(Reply::forbidden());
     }
     if let Some(rate) = grant.quotas.max_requests_per_second {
-        usage.count_more(grant.tenant, rate, names.len().saturating_sub(1) as u32);
+        usage.count_more(grant.tenant, rate, named.len().saturating_sub(counted) as u32);
     }
 
     let is_by_prefix = matches!(namespaces, Selection::Prefix(_));
@@ -98,7 +101,7 @@ async fn answer(
         cursors,
         // One that has been deleted since it was listed no longer has the prefix.
         skips_missing: ignore_missing || is_by_prefix,
-        skips_holds: is_by_prefix,
+        skips_holds: is_by_prefix || grant.claims.as_ref().is_some_and(|it| it.skips_holds()),
         stages: Default::default(),
     };
     let reserve = || {

@@ -12,6 +12,7 @@ use freshet_model::request::{NamespaceKeys, QueryRequest};
 use freshet_model::{Error, Name, Phase, QueryOutcome, Tally};
 use freshet_namespace::Task;
 use freshet_search::Seat;
+use freshet_storage::features::FORMAT_9;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -128,8 +129,11 @@ impl<'a> Run<'a> {
             return Ok(None);
         }
         let (bytes, body) = (merging.joining_bytes(), template.body.clone());
+        let view = owner.cluster.view();
+        let may_widen = view.roster.all_have(FORMAT_9)
+            && self.holders.iter().flatten().all(|node| view.member(*node).is_some());
         let (merging, unsearched) =
-            self.compute(merging, bytes, move |it| it.join_schemas(&body)).await?;
+            self.compute(merging, bytes, move |it| it.join_schemas(&body, may_widen)).await?;
         let again = |part| (part, Task::CountOrSearch(self.seats(part)));
         let mut merging =
             self.take_steps(merging, unsearched.into_iter().map(again).collect()).await?;

@@ -40,6 +40,11 @@ impl Claims {
         sealing::open(str::from_utf8(token).ok()?.strip_prefix(PREFIX)?, secret, PURPOSE)
     }
 
+    /// Whether a legal hold counts as missing, because whoever made the token did not name it.
+    pub(crate) fn skips_holds(&self) -> bool {
+        matches!(self.reach, Reach::Prefix(_))
+    }
+
     pub(super) fn reaches(&self, full_name: &str) -> bool {
         match &self.reach {
             Reach::Name(name) => name.as_str() == full_name,

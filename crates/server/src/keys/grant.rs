@@ -107,7 +107,7 @@ pub struct Grant {
     pub(crate) no_delete: bool,
     #[serde(skip)]
     pub(crate) expires: Option<Timestamp>,
-    /// Set if it is a token's. Its requests carry the filter in their bodies, and no grant.
+    /// Set if it is a token's. Its requests carry the filter in their envelopes, and no grant.
     #[serde(skip)]
     pub(crate) claims: Option<Box<Claims>>,
 }
@@ -225,6 +225,10 @@ impl Grant {
         // Several are one list, which is no id. So a client cannot put its own before a gateway's.
         let values = headers.get_all(TENANT_HEADER).iter().map(|it| it.to_str().unwrap_or(""));
         let id: TenantId = Vec::from_iter(values).join(",").parse()?;
+        // A token's tenant was settled when it was made, since that decides what the names in its filter mean.
+        if self.claims.is_some() {
+            return if self.tenant_id == Some(id) { Ok(self) } else { Err(forbidden()) };
+        }
         self.within(id).map(Arc::new).ok_or_else(forbidden)
     }
 

@@ -12,6 +12,7 @@
 
 mod abridged;
 mod cuts;
+mod holds;
 pub mod live_keys;
 pub mod markers;
 mod mending;
@@ -29,6 +30,7 @@ use freshet_model::{Error, Name, NamePage};
 use futures::{StreamExt, TryStreamExt, future, stream};
 
 pub use self::abridged::{Abridged, list_abridged, list_from};
+pub use self::holds::without_holds;
 pub use self::mending::mend_live_keys;
 pub use self::pages::{PAGE_KEYS, list_all, list_between, list_where, pages};
 pub use self::scan::Wanted;

@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
 mod absences;
+mod across;
 mod background_copies;
 mod backup_purges;
 mod backup_races;
@@ -24,6 +25,7 @@ mod damage;
 mod deadly_requests;
 mod deferrals;
 mod digests;
+mod dotted_names;
 mod erasure;
 mod failing_versions;
 mod fencing;
@@ -77,6 +79,7 @@ mod throttled_store;
 mod traps;
 mod undeletion;
 mod undo;
+mod unions;
 mod whats_new;
 
 use std::time::Duration;
