@@ -20,3 +20,10 @@ A listing with `changed_since` leaves holds out, unless it has `include=holds`. 
 ## Cost
 
 A poll reads one more head for each name that it lists. Whoever mirrors namespaces by polls adds `include=holds`, and a reviewer of a hold needs a token with `namespace`. While a cluster is being upgraded, a token for a prefix can still name a hold in a query to one namespace, as it can at every older node.
+
+## Holds that are exported
+
+A hold that was exported and imported became merely read-only, since no reply said that it was a hold and no call could
+make it one. Now its metadata has `hold`, `export --to` keeps that, and `import --all` sets it with `read_only`. See
+`a_hold_that_is_exported_and_imported_is_still_left_out_by_a_prefix`. Until its last row is in, it is an ordinary
+namespace. Nothing stored tells a read-only copy from before `format-7` from a closed matter, so its owner must mark it.

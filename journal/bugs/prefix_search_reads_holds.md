@@ -19,7 +19,7 @@ In a query by prefix, a hold counts as missing. Its owner decides that from the 
 that is made read-only is marked, under `format-7`. An unmarked read-only branch counts too if it has never been
 written, which covers the holds of older builds.
 
-It left [some holes](prefix_still_reads_some_holds.md).
+It left [some holes](prefix_still_reads_some_holds.md), and [polls, tokens and exports](alerts_search_legal_holds.md).
 
 ## Cost
 

@@ -20,6 +20,7 @@ struct MetadataBody<'a> {
     #[serde(default, deserialize_with = "even_if_null")]
     pinning: Option<&'a RawValue>,
     read_only: Option<bool>,
+    hold: Option<bool>,
     #[serde(default, deserialize_with = "even_if_null")]
     retention_seconds: Option<&'a RawValue>,
 }
@@ -32,10 +33,16 @@ struct PinningBody {
 
 /// Parses the body of an update to a namespace's metadata.
 pub fn parse_metadata_update(body: &[u8]) -> Result<MetadataUpdate, Error> {
-    let MetadataBody { pinning, read_only, retention_seconds } = parse_body(body)?;
+    let MetadataBody { pinning, read_only, hold, retention_seconds } = parse_body(body)?;
+    if hold.is_some() && (hold, read_only) != (Some(true), Some(true)) {
+        refuse!(
+            "`hold` can only be true, beside `\"read_only\": true`: to lift a hold, turn `read_only` off"
+        );
+    }
     Ok(MetadataUpdate {
         pinned_replicas: pinning.map(parse_pinning).transpose()?,
         read_only,
+        makes_hold: hold.is_some(),
         retention: retention_seconds.map(parse_retention).transpose()?,
     })
 }

@@ -260,6 +260,9 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
     if properties.read_only {
         reply["read_only"] = true.into();
     }
+    if properties.is_hold(metadata.created_at..=metadata.updated_at) {
+        reply["hold"] = true.into();
+    }
     if let Some(retention) = properties.retention {
         reply["retention_seconds"] = retention.as_secs().into();
     }

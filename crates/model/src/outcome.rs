@@ -264,6 +264,8 @@ pub struct MetadataUpdate {
     pub pinned_replicas: Option<u16>,
     /// Whether writes and deletion are refused.
     pub read_only: Option<bool>,
+    /// Whether it becomes a [legal hold](crate::Properties::is_hold). `read_only` is then true.
+    pub makes_hold: bool,
     /// For how long its past is kept. `Some(None)` leaves that to the operator again.
     pub retention: Option<Option<Duration>>,
 }

@@ -15,6 +15,7 @@ use crate::endpoint::Operation;
 use crate::holders::{BodyId, Holders, Offer};
 use crate::keys::{Access, BilledKey, Grant, KeyId, Tenant};
 use crate::reply::Reply;
+use crate::steady_vectors::MadeVector;
 use crate::step::Step;
 
 /// A client's request to one namespace, already authorised.
@@ -232,6 +233,8 @@ pub(crate) enum Message {
     AllAnswered(Vec<BodyId>),
     /// Answered with the copies in the background that the node knows of.
     Operations(WantedCopies),
+    /// Answered with the vector to use in its place. It needs `format-9` on every member.
+    MadeVector(MadeVector),
 }
 
 /// Which copies a listing is of.

@@ -51,6 +51,7 @@ mod routing;
 mod sealing;
 mod sender;
 mod status;
+mod steady_vectors;
 mod step;
 
 pub use arriving::limit_arriving_messages;

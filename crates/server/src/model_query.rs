@@ -13,6 +13,7 @@ use freshet_governor::Pool;
 use freshet_host::{Instant, Lane, Share};
 use freshet_model::{Error, Name, VectorAttribute};
 use freshet_storage::features::FORMAT_9;
+use futures::future::join_all;
 
 use crate::endpoint::Operation;
 use crate::examples::read_examples;
@@ -25,6 +26,7 @@ use crate::limits::sized;
 use crate::models::Caller;
 use crate::reply::Reply;
 use crate::routing::{Arrival, Router};
+use crate::steady_vectors::steady;
 
 /// For the embedding, and again for the reranking. With the search, that stays under the SDKs' 60 s.
 const TIME_FOR_MODEL: Duration = Duration::from_secs(20);
@@ -239,8 +241,11 @@ impl<'a> Answering<'a, '_> {
             let mut texts = Vec::from_iter(members.iter().map(|it| asked[it.0].text.as_str()));
             texts.sort_unstable();
             texts.dedup();
-            let (model, began) = (self.router.owner.models.embedding(&model)?, caller.host.now());
-            let (made, tokens) = model.embed(caller, &texts, dimensions).await?;
+            let (owner, began) = (&self.router.owner, caller.host.now());
+            let (made, tokens) =
+                owner.models.embedding(&model)?.embed(caller, &texts, dimensions).await?;
+            let settle = |(text, it)| steady(owner, (caller.tenant, &model, text), it);
+            let made = join_all(texts.iter().copied().zip(made).map(settle)).await;
             self.usage.note_embedding(caller.host.now() - began, tokens);
             for (index, target) in members {
                 let place = texts.partition_point(|it| *it < asked[index].text.as_str());

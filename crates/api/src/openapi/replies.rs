@@ -202,6 +202,7 @@ fn metadata() -> Value {
         ("distance_metric", named("Metric"), "Only if it has one, and no vector that shows it."),
         ("awaits_first_upsert", boolean(), "Only if it is true: any vector can then still be added."),
         ("read_only", boolean(), "Only if it is true."),
+        ("hold", boolean(), "Only if it is a legal hold."),
         ("retention_seconds", unsigned(), "Only if it was set for this namespace."),
         ("branching", branching(), "Only if it was made as a branch."),
         ("sharding", named("Sharding"), "Only if that was asked for."),

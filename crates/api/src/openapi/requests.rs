@@ -72,11 +72,17 @@ fn metadata_update() -> Value {
     let pinning = either(&[boolean(), null(), pinning]);
     let pinning = ("pinning", pinning, "`true` means one replica, and `false` or null unpins.");
     let read_only = "Refuses writes and deletion. Only an admin key can turn it off.";
+    let hold = ("hold", boolean(), "Beside `read_only`, true makes it a legal hold.");
     let seconds = either(&[with(unsigned(), "maximum", MAX_RETENTION_SECONDS), null()]);
     let retention = "How long its past is kept. Null is the operator's time. For admin keys.";
     object(
         &[],
-        [pinning, ("read_only", boolean(), read_only), ("retention_seconds", seconds, retention)],
+        [
+            pinning,
+            ("read_only", boolean(), read_only),
+            hold,
+            ("retention_seconds", seconds, retention),
+        ],
     )
 }
 

@@ -4,7 +4,9 @@ use freshet_local::Client;
 use serde_json::{Value, json};
 
 use crate::access::{ENDPOINTS, Tenants, send};
+use crate::fixture::{Cluster, Folder, until_true};
 use crate::key_lifecycle::{ids, run};
+use crate::tool::tool;
 
 async fn post(client: &Client, path: &str, body: &Value) -> (u16, Value) {
     let reply = send(client, "POST", path, &body.to_string()).await;
@@ -396,4 +398,40 @@ async fn a_tokens_performance_is_the_same_whatever_the_hidden_rows_cost() {
     let (_, bare) = post(&holder, "/v2/namespaces/m-1/query", &query).await;
     assert_eq!(bare["performance"]["query_execution_ms"], 0);
     assert_eq!(post(&holder, "/v2/namespaces/m-2/query", &query).await.1, bare);
+}
+
+#[tokio::test]
+async fn a_hold_that_is_exported_and_imported_is_still_left_out_by_a_prefix() {
+    let (from, to) = futures::join!(Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let key = from.client(0);
+    futures::join!(fill(&key, "m", true), fill(&key, "m-closed", true));
+    let lock = send(&key, "PATCH", "/v1/namespaces/m-closed/metadata", r#"{"read_only": true}"#);
+    assert_eq!(lock.await.status, 200);
+    let hold = json!({"branch_from_namespace": "m", "read_only": true});
+    assert_eq!(post(&key, "/v2/namespaces/m-hold", &hold).await.0, 200);
+
+    let folder = Folder::new();
+    let path = folder.0.path().join("export");
+    tool(&from, &format!("export --prefix m --to {}", path.display())).await.ok();
+    tool(&to, &format!("import --all {}", path.display())).await.ok();
+    let each = json!({"prefix": "m", "aggregate_by": {"all": ["Distinct", "$namespace"]}});
+    let (_, reply) = post(&to.client(0), "/v2/query", &each).await;
+    assert_eq!(reply["aggregations"]["all"], json!(["m", "m-closed"]), "{reply}");
+    assert_eq!(to.client(0).metadata("m-hold").await.unwrap().ok().unwrap()["read_only"], true);
+}
+
+#[tokio::test]
+async fn the_token_of_a_revoked_key_is_refused_under_that_keys_name() {
+    let tenants = Tenants::start().await;
+    let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    let token = token(&key, json!({"namespace": "leaked"})).await;
+    let file = &tenants.file();
+    run(file, &format!("keys revoke {}", ids(&run(file, "keys list").unwrap())[0])).unwrap();
+    tenants.until_status(&token, 401).await;
+    assert_eq!(status(&tenants.client(1, &token), "leaked").await, 401);
+    until_true("the refusal is logged with its key and its tenant", async || {
+        let log = std::fs::read_to_string(tenants.cluster.node(1).log()).unwrap();
+        log.lines().any(|it| it.contains(r#".leaked""#) && it.contains(r#""key":"acme""#))
+    })
+    .await;
 }

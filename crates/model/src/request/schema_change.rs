@@ -54,8 +54,13 @@ impl Operations {
         Ok(schema)
     }
 
-    /// `schema` with what this write's values imply.
-    pub(super) fn infer_all(&self, mut schema: Arc<Schema>) -> Result<Arc<Schema>, Error> {
+    /// The `declared` schema with what this write's values imply. The write found the schema `before`.
+    pub(super) fn infer_all(
+        &self,
+        before: &Schema,
+        declared: Arc<Schema>,
+    ) -> Result<Arc<Schema>, Error> {
+        let mut schema = declared.clone();
         for column in self.tables().flat_map(|table| &table.columns) {
             let name = &*column.name;
             if schema.vector_named(name).is_some() || schema.attribute(name).is_some() {
@@ -81,6 +86,7 @@ impl Operations {
                 add_untyped_array(&mut schema, name)?;
             }
         }
+        self.check_nesting([before, &declared, &schema])?;
         Ok(schema)
     }
 

@@ -182,10 +182,10 @@ impl WriteRequest {
         if schema.unsettled {
             // There is no row to patch or delete, so those are only checked, and imply no type. Its
             // filters may name attributes that the first rows will bring, which is no error.
-            operations.bind_rows(operations.infer_all(schema.clone())?)?;
+            operations.bind_rows(operations.infer_all(&before, schema.clone())?)?;
             return exists_after.then(|| Operations::default().bind_rows(schema)).transpose();
         }
-        let mut batch = operations.bind_rows(operations.infer_all(schema)?)?;
+        let mut batch = operations.bind_rows(operations.infer_all(&before, schema)?)?;
         operations.bind_filters(&mut batch)?;
         batch.guards.extend(guards_of_widening(&batch.schema, before.attributes.len()));
         // Last, so that no model is called for a write that is refused anyway.

@@ -210,11 +210,13 @@ impl Owner {
         update: MetadataUpdate,
         status: PinningStatus,
     ) -> Result<Metadata, Failure> {
-        let describe_after = |MetadataUpdate { pinned_replicas, read_only, retention }| async move {
+        let describe_after = |update: MetadataUpdate| async move {
+            let MetadataUpdate { pinned_replicas, read_only, makes_hold, retention } = update;
             let mut metadata = self.metadata_for_update(call).await?;
             let replicas = pinned_replicas.map_or(self.tenure.pinned_replicas(), usize::from);
             metadata.pinning = (replicas > 0).then_some(Pinning { replicas, status });
             metadata.properties.read_only = read_only.unwrap_or(metadata.properties.read_only);
+            metadata.properties.made_as_hold |= makes_hold;
             metadata.properties.retention = retention.unwrap_or(metadata.properties.retention);
             Ok::<_, Error>(metadata)
         };

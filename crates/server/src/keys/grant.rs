@@ -238,7 +238,7 @@ impl Grant {
         (self.prefixes == [""]).then(|| Self { tenant_id, prefixes, ..self.clone() })
     }
 
-    /// What a token of this key allows. `None` if the key itself no longer could make it.
+    /// What a token of this key allows. That is nothing if the key is revoked, but its record still names that.
     pub(super) fn narrowed_to(&self, claims: Claims) -> Option<Self> {
         let grant = match claims.tenant_id {
             same if same == self.tenant_id => self.clone(),
@@ -246,8 +246,8 @@ impl Grant {
         };
         let end = Timestamp::from_millisecond(claims.expires_ms).ok()?;
         let expires = Some(self.expires.map_or(end, |own| own.min(end)));
-        let narrowed = Self { access: Access::Read, expires, claims: Some(claims.into()), ..grant };
-        self.access.includes(Access::Read).then_some(narrowed)
+        let access = if self.access.includes(Access::Read) { Access::Read } else { Access::None };
+        Some(Self { access, expires, claims: Some(claims.into()), ..grant })
     }
 
     /// The full name of the namespace that its requests call `name`. It need not [cover](Self::covers) that.

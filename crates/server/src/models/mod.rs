@@ -47,6 +47,7 @@ pub struct NoReply(pub String);
 pub struct Models {
     embedding: BTreeMap<String, Model>,
     reranking: BTreeMap<String, Model>,
+    pub(crate) steady: crate::steady_vectors::SteadyVectors,
 }
 
 pub(crate) struct Model {
@@ -91,6 +92,7 @@ impl Models {
         Ok(Self {
             embedding: file.embedding.into_iter().map(&mut open).collect::<Result<_, _>>()?,
             reranking: file.reranking.into_iter().map(&mut open).collect::<Result<_, _>>()?,
+            steady: Default::default(),
         })
     }
 

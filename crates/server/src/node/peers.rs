@@ -87,6 +87,9 @@ impl Node {
             Ok(Message::Operations(question)) => {
                 return Some(self.0.background.operations.answer(&question, now).encode());
             }
+            Ok(Message::MadeVector(made)) => {
+                return Some(self.owner().models.steady.settle(made).encode());
+            }
             Ok(Message::Report) => return Some(self.report(now).encode()),
             Err(error) => {
                 let reason = format!("the owner could not read the request: {error}");

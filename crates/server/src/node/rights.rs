@@ -49,7 +49,7 @@ impl Node {
     pub(crate) fn check_key(&self, head: &Head) -> Result<Authorized, Reply> {
         let now = || self.owner().host.wall_time();
         let grant = self.0.keys.authenticate(&head.headers, now).or_else(|refusal| {
-            match self.find_token(head).ok_or(refusal)? {
+            match self.find_token(head).filter(|it| it.access != Access::None).ok_or(refusal)? {
                 grant if grant.has_expired(now) => {
                     Err(Reply::refusal(StatusCode::UNAUTHORIZED, "the token has expired"))
                 }

@@ -367,6 +367,7 @@ impl Head {
         if let Some(read_only) = update.read_only {
             self.properties.set_read_only(read_only, before.stamp());
         }
+        self.properties.made_as_hold |= update.makes_hold;
         self.properties.retention = update.retention.unwrap_or(self.properties.retention);
         if self.properties != before.properties {
             self.raise_generation();

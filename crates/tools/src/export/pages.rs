@@ -50,8 +50,15 @@ pub(super) struct Export {
 
 /// Those that are set, in the form in which the API takes them.
 pub(super) fn settings_of(metadata: &Value) -> Settings {
-    let names =
-        ["read_only", "pinning", "retention_seconds", "sharding", "encryption", "distance_metric"];
+    let names = [
+        "read_only",
+        "hold",
+        "pinning",
+        "retention_seconds",
+        "sharding",
+        "encryption",
+        "distance_metric",
+    ];
     let mut settings = Settings::from_iter(names.map(|name| (name.into(), metadata[name].clone())));
     settings.retain(|_, value| {
         !matches!(value, Value::Null | Value::Bool(false)) && value["mode"] != "default"

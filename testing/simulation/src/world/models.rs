@@ -33,6 +33,8 @@ pub struct ModelServers {
     pub latency_ms: Mutex<RangeInclusive<u64>>,
     /// The chance that one fails, in any of several ways.
     pub failure_chance: Mutex<f64>,
+    /// This is added to a vector's second number, and in every other call taken from it.
+    pub noise: Mutex<f64>,
     /// The body of every call so far.
     pub calls: Mutex<Vec<Value>>,
     /// What a text that is not made of numbers embeds as, if anything.
@@ -41,10 +43,11 @@ pub struct ModelServers {
 
 impl Default for ModelServers {
     fn default() -> Self {
-        let (failure_chance, calls) = Default::default();
+        let (failure_chance, noise, calls) = Default::default();
         Self {
             latency_ms: Mutex::new(5..=20),
             failure_chance,
+            noise,
             calls,
             decoder: Mutex::new(|_| None),
         }
@@ -103,6 +106,8 @@ impl ModelServers {
         if request["model"] == "mirror" {
             vector.iter_mut().for_each(|it| *it = 0.0 - *it);
         }
+        let sign = if self.calls.lock().len().is_multiple_of(2) { 1.0 } else { -1.0 };
+        vector.iter_mut().skip(1).take(1).for_each(|it| *it += sign * *self.noise.lock());
         vector
     }
 }
