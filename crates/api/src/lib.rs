@@ -67,7 +67,7 @@ pub use reply::{
 };
 pub use reply_size::is_brief_reply;
 pub use rerank::Reranking;
-pub use schema::{UNKNOWN_TYPE, summarise as summarise_schema};
+pub use schema::{UNKNOWN_TYPE, declaration as parse_declaration, summarise as summarise_schema};
 pub use status::{retry_after, status};
 pub use target::Target;
 pub use token::{Reach, TokenRequest, parse_token_request, render_token, without_sizes};

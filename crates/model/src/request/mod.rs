@@ -6,6 +6,7 @@
 
 mod aggregate;
 mod binder;
+mod brought;
 mod by_text;
 mod collapse;
 mod collapsing;
@@ -43,11 +44,12 @@ mod withholding;
 mod write;
 
 pub use aggregate::{AggregateRequest, GroupKey, GroupRequest, PerGroup};
+pub use brought::{Brought, Doubts};
 pub use collapse::{Collapse, OWN_POINT};
 pub use collapsing::Collapsing;
 pub use computed::ComputeRequest;
 pub use declaration::{Declaration, DeclaredType, EmbedDeclaration};
-pub use embedding::{EMBED, EmbedTarget, Supplied, VectorSource};
+pub use embedding::{EMBED, EmbedTarget, IF_STORED, MODEL_IS_LATE, Supplied, VectorSource};
 pub use envelope::{Confinement, Envelope};
 pub use expression::{Expression, Operand, SelectRequest};
 pub use joint::JointSchema;
