@@ -53,7 +53,7 @@ impl Target {
             return Ok(self.vector.model());
         }
         let namesakes = all.iter().filter(|it| it.name == self.vector.name);
-        let mut makers = namesakes.clone().filter_map(made_by);
+        let mut makers = namesakes.clone().filter_map(VectorAttribute::made_by);
         if makers.next().is_some_and(|first| makers.any(|it| it != first)) {
             let name = &self.vector.name;
             refuse!("the schemas clash: the namespaces differ in the model of `{name}`");
@@ -69,7 +69,7 @@ impl Target {
         let Some(found) = alike.or_else(|| own.iter().find(|it| it.name == vector.name)) else {
             return Ok(&vector.name);
         };
-        match made_by(found).zip(made_by(vector)) {
+        match found.made_by().zip(vector.made_by()) {
             Some((theirs, ours)) if theirs != ours => refuse!(
                 "`like`: an example's `{}` is of the model `{theirs}`, which cannot be compared with `{ours}`",
                 found.name
@@ -77,8 +77,4 @@ impl Target {
             _ => Ok(&found.name),
         }
     }
-}
-
-fn made_by(vector: &VectorAttribute) -> Option<&str> {
-    vector.model().or(vector.earlier_model.as_deref())
 }

@@ -12,7 +12,10 @@ pub(super) const AMBIGUOUS: &str = "its nesting is ambiguous, since it names an 
 
 /// The `json` attribute that `name` leads into without being a path of it.
 fn shadowed<'a>(schema: &'a Schema, name: &str) -> Option<&'a str> {
-    let wholes = name.match_indices('.').filter_map(|(dot, _)| schema.attribute(&name[..dot]));
+    let wholes = name.match_indices('.').filter_map(|(dot, _)| {
+        freshet_governor::spend(schema.attributes.len() as u64);
+        schema.attribute(&name[..dot])
+    });
     let mut wholes = wholes.map(|(_, it)| it).filter(|it| it.element == ScalarType::Json);
     let own = || Some(schema.attribute(name)?.1.as_path()?.0);
     wholes.find(|whole| own() != Some(&whole.name)).map(|whole| &*whole.name)
@@ -20,7 +23,7 @@ fn shadowed<'a>(schema: &'a Schema, name: &str) -> Option<&'a str> {
 
 /// Whether `name` is in use, and also leads into a `json` attribute.
 pub(super) fn is_ambiguous(schema: &Schema, name: &str) -> bool {
-    shadowed(schema, name).is_some() && is_in_use(schema, name)
+    name.contains('.') && is_in_use(schema, name) && shadowed(schema, name).is_some()
 }
 
 fn is_in_use(schema: &Schema, name: &str) -> bool {
