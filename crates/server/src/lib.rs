@@ -25,6 +25,7 @@ mod changes;
 mod console;
 mod deferral;
 mod endpoint;
+mod examples;
 mod facts;
 mod fanout;
 mod filtered;
@@ -50,6 +51,7 @@ mod routing;
 mod sealing;
 mod sender;
 mod status;
+mod steady_vectors;
 mod step;
 
 pub use arriving::limit_arriving_messages;
