@@ -38,7 +38,7 @@ mod window;
 
 pub use attempts::Unreachable;
 pub use bucket::{Bucket, LARGE_PUT_BYTES, PART_BYTES};
-pub use cloud::{BadSettings, CloudStore, may_be_hidden};
+pub use cloud::{BadSettings, CloudStore, is_hidden_folder, may_be_hidden};
 pub use doubt::Doubt;
 pub use encryption::{KEY_TRIALS, NAMESPACES};
 pub use folder_store::{FolderStore, is_partial_file};

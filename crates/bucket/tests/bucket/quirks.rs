@@ -97,3 +97,31 @@ async fn a_store_has_told_its_time_after_one_read() {
     store.get("roster", None).await.unwrap();
     assert!(store.time_of_day().is_some());
 }
+
+#[tokio::test]
+async fn every_read_tells_the_stores_time_unless_a_cache_has_answered() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let settings = [
+        ("AWS_ENDPOINT", &*format!("http://{}", listener.local_addr().unwrap())),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", "a"),
+        ("AWS_SECRET_ACCESS_KEY", "b"),
+    ];
+    let store = CloudStore::with_settings("s3://bucket", settings).unwrap();
+    // To the process, it is as if its own clock had stood still, and had then run fast.
+    for (hour, age, expected) in [(1, 0, 1), (5, 0, 5), (3, 0, 3), (2, 3600, 3)] {
+        let answer = async {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            assert!(socket.read(&mut [0; 8192]).await.unwrap() > 0);
+            let date = format!("Thu, 01 Jan 1970 0{hour}:00:00 GMT");
+            let reply = format!(
+                "HTTP/1.1 206 Partial Content\r\nConnection: close\r\nDate: {date}\r\nAge: {age}\r\n\
+                 Last-Modified: {date}\r\nETag: \"a\"\r\nContent-Range: bytes 0-0/9\r\nContent-Length: 1\r\n\r\na"
+            );
+            socket.write_all(reply.as_bytes()).await.unwrap();
+        };
+        futures::join!(store.get("key", Some(0..1)), answer).0.unwrap();
+        assert_eq!(store.time_of_day().unwrap().end() / 3_600_000, expected);
+    }
+}
