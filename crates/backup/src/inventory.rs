@@ -112,7 +112,7 @@ pub(crate) async fn add_unlisted(
     Ok(())
 }
 
-/// Lists all under `prefix`, in ranges side by side, which overlap. The `likely` keys only serve to choose those.
+/// Lists all under `prefix`, in ranges side by side, which may overlap. The `likely` keys only serve to choose those.
 pub(crate) fn list_in_ranges<'a, Keys: Iterator<Item = String>>(
     bucket: &'a Bucket,
     prefix: &'a str,
@@ -121,22 +121,8 @@ pub(crate) fn list_in_ranges<'a, Keys: Iterator<Item = String>>(
     let cuts = BTreeSet::from_iter(likely.step_by(NAMES_PER_RANGE).skip(1)).into_iter().map(Some);
     let cuts = Vec::from_iter(cuts);
     let ranges = [None].into_iter().chain(cuts.clone()).zip(cuts.into_iter().chain([None]));
-    let list = move |(after, cut): (Option<String>, Option<String>)| async move {
-        let (mut pages, mut listed) = (pages(bucket, prefix, after, None), Vec::new());
-        while let Some(page) = pages.try_next().await? {
-            listed.extend(page);
-            if listed.last().zip(cut.as_ref()).is_some_and(|(last, cut)| is_past(&last.key, cut)) {
-                break;
-            }
-        }
-        Ok(listed)
-    };
+    let list = move |(after, until)| pages(bucket, prefix, after, until).try_concat();
     stream::iter(ranges).map(list).buffer_unordered(CONCURRENT_RANGES)
-}
-
-/// Whether `key` comes after `cut` on every store. Most order keys by their bytes, but some folder by folder.
-fn is_past(key: &str, cut: &str) -> bool {
-    key > cut && key.split('/').gt(cut.split('/'))
 }
 
 pub(crate) fn is_unfinished(key: &str) -> bool {

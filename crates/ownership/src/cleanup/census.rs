@@ -21,7 +21,7 @@ use freshet_storage::head::Head;
 use freshet_storage::lineage::current_head::read_current_head;
 use freshet_storage::lineage::floor::Floor;
 use freshet_storage::list::markers::list_markers;
-use freshet_storage::list::{PAGE_KEYS, list_all, pages};
+use freshet_storage::list::{PAGE_KEYS, cut_before, list_all, pages};
 use freshet_storage::log::SEAL_BYTES;
 use freshet_storage::paths::{self, Part};
 use freshet_storage::position::Epoch;
@@ -103,9 +103,9 @@ impl Census {
     async fn take(&mut self) -> Result<bool, Error> {
         let (began, mut after) = (self.context.host.now(), None);
         let take_span = |heads: Vec<Listed>| {
-            // It has no slash, so all of any namespace's objects lie on one side of it.
-            let cut = |last: &Listed| last.key.replacen(paths::HEADS, "", 1).replace('/', ".");
-            let until = heads.get(PAGE_KEYS - 1).map(|it| paths::NAMESPACES.to_owned() + &cut(it));
+            let cut =
+                |last: &Listed| cut_before(paths::NAMESPACES, &last.key[paths::HEADS.len()..]);
+            let until = heads.get(PAGE_KEYS - 1).map(cut);
             self.take_span(heads, std::mem::replace(&mut after, until.clone()), until)
         };
         let spans = pages(&self.context.bucket, paths::HEADS, None, None).map_ok(take_span);

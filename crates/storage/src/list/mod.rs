@@ -30,7 +30,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 
 pub use self::abridged::{Abridged, list_abridged, list_from};
 pub use self::mending::mend_live_keys;
-pub use self::pages::{PAGE_KEYS, list_all, list_between, list_where, pages};
+pub use self::pages::{PAGE_KEYS, cut_before, list_all, list_between, list_where, pages};
 pub use self::scan::Wanted;
 use self::scan::{Candidate, SHORT_PAGE_TIME, Scan};
 pub use self::walk::Walk;

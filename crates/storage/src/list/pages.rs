@@ -1,4 +1,7 @@
 //! Listing a range of keys, a page at a time. A listing is whole, or else it is an error.
+//!
+//! Most stores order keys by their bytes. SeaweedFS goes folder by folder, and so has `t1/` before `t1-hold/`. It also takes
+//! a folder's bare name for a place *after* that folder. The rules that hold on both kinds are here, and nowhere else.
 
 use freshet_bucket::{Bucket, Listed};
 use freshet_model::Error;
@@ -9,6 +12,39 @@ use crate::errors::{unavailable, unreachable};
 
 /// The most that a bucket lists in one request.
 pub const PAGE_KEYS: usize = 1000;
+
+/// Whether `key` comes after `place` on every store.
+pub(super) fn is_past(key: &str, place: &str) -> bool {
+    key > place && key.split('/').gt(place.split('/'))
+}
+
+/// Leaves out what is past `until`. So ranges that meet there miss nothing, though both may have a key that stores
+/// order differently.
+pub(super) fn end_at(page: &mut Vec<Listed>, until: Option<&str>) {
+    let end = until.and_then(|until| page.iter().position(|it| is_past(&it.key, until)));
+    page.truncate(end.unwrap_or(page.len()));
+}
+
+/// Fails if a page that was to follow a key has ended at `last`, which no store puts after that.
+pub(super) fn check_advances(after: Option<&str>, last: &str) -> Result<(), Error> {
+    if after.is_some_and(|after| after == last || is_past(after, last)) {
+        return Err(unavailable("the bucket's listing does not advance"));
+    }
+    Ok(())
+}
+
+/// A place in `folder` just before the names that begin with `stem`, at which a listing can be cut. It is no name, and
+/// has no slash, so all of any namespace's keys lie on one side of it.
+pub fn cut_before(folder: &str, stem: &str) -> String {
+    let stem = stem.split('/').next().unwrap_or_default();
+    match stem.char_indices().last() {
+        Some((end, last @ '"'..='}')) => {
+            let before = if last == '0' { '.' } else { char::from(last as u8 - 1) };
+            format!("{folder}{}{before}~", &stem[..end])
+        }
+        _ => format!("{folder}{stem}"),
+    }
+}
 
 /// The objects under `prefix` that come after `after`, up to and including `until`. Only the last page is short.
 pub fn pages<'a>(
@@ -21,10 +57,10 @@ pub fn pages<'a>(
         let Some((after, until)) = rest else { return Ok(None) };
         let mut page =
             bucket.list(prefix, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)?;
-        page.retain(|it| until.as_ref().is_none_or(|until| it.key <= *until));
+        end_at(&mut page, until.as_deref());
         let rest = page.get(PAGE_KEYS - 1).map(|last| (Some(last.key.clone()), until));
-        if rest.as_ref().is_some_and(|(last, _)| *last <= after) {
-            return Err(unavailable("the bucket's listing does not advance"));
+        if let Some((Some(last), _)) = &rest {
+            check_advances(after.as_deref(), last)?;
         }
         Ok(Some((page, rest)))
     };

@@ -11,8 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
 use super::cuts::cuts_after;
-use super::pages::PAGE_KEYS;
-use crate::errors::unavailable;
+use super::pages::{PAGE_KEYS, check_advances, cut_before, end_at, is_past};
 
 /// Each full page earns one more, so a small folder is not cut into many empty spans.
 const FIRST_CUTS: usize = 2;
@@ -38,7 +37,7 @@ struct Span {
 }
 
 impl Walk {
-    /// Has `visit` see every key once. `list` gives the page of the folder that follows a key. Which pages it is
+    /// Has `visit` see every key, and hardly any twice. `list` gives the page of the folder that follows a key. Which pages it is
     /// asked for depends on those that it has given, and not on their timing.
     pub async fn run<Listing, Visit>(
         self,
@@ -71,7 +70,8 @@ impl Walk {
         };
         let names =
             names.iter().step_by(names.len() / (self.width - 1).max(1) + 1).take(self.width - 1);
-        let cuts = BTreeSet::from_iter(names.map(|name| Some(format!("{}{name}", self.folder))));
+        let cuts =
+            BTreeSet::from_iter(names.map(|name| Some(cut_before(self.folder, name.as_str()))));
         let spans = [None].into_iter().chain(cuts.clone()).zip(cuts.into_iter().chain([None]));
         let spans = spans.map(|(after, until)| Span { after, until, earlier: None });
         let mut steps = FuturesOrdered::from_iter(spans.map(step));
@@ -107,7 +107,7 @@ impl Walk {
         span: Span,
         page: &mut Vec<Listed>,
     ) -> Result<Option<(Span, Vec<String>)>, Error> {
-        page.retain(|it| span.until.as_ref().is_none_or(|until| it.key <= *until));
+        end_at(page, span.until.as_deref());
         let Some(mut last) = page.get(PAGE_KEYS - 1).map(|it| it.key.clone()) else {
             return Ok(None);
         };
@@ -122,21 +122,18 @@ impl Walk {
                 None => format!("{}{}/~", self.folder, self.stem(&last).unwrap_or_default()),
             };
         }
-        let after = Some(last);
-        if after <= span.after {
-            return Err(unavailable("the bucket's listing does not advance"));
-        }
+        check_advances(span.after.as_deref(), &last)?;
         let mut names = Vec::from_iter(page.iter().filter_map(|it| self.name_of(&it.key)));
         names.sort();
         names.dedup();
         let earlier = span.earlier.filter(|it| Some(it) < names.first());
-        // A cut has no slash, so all of any namespace's keys lie on one side of it.
         let cuts = cuts_after(earlier.as_ref(), &names, 0).into_iter();
         let is_inside = |cut: &String| {
-            Some(cut) > after.as_ref() && span.until.as_ref().is_none_or(|until| cut < until)
+            is_past(cut, &last) && span.until.as_ref().is_none_or(|until| cut < until)
         };
-        let cuts = cuts.map(|cut| format!("{}{cut}", self.folder)).filter(is_inside).collect();
-        Ok(Some((Span { after, until: span.until, earlier: names.first().cloned() }, cuts)))
+        let cuts = cuts.map(|cut| cut_before(self.folder, &cut)).filter(is_inside).collect();
+        let earlier = names.first().cloned();
+        Ok(Some((Span { after: Some(last), until: span.until, earlier }, cuts)))
     }
 }
 
@@ -185,6 +182,35 @@ mod tests {
             seen.sort();
             assert!(seen.iter().eq(&keys));
             assert!(requests <= 2 * 201 + 16 && rounds < 50, "{requests} in {rounds}");
+        }
+    }
+
+    #[tokio::test]
+    async fn no_key_is_missed_on_a_store_that_goes_folder_by_folder() {
+        let names =
+            (0..3_000).flat_map(|it| ["", "-hold", "-1.a"].map(|end| format!("t{it}{end}")));
+        let names =
+            BTreeSet::from_iter(names.chain(["t".into()]).map(|it| Name::new(&it).unwrap()));
+        // In the order of the names, which is not that of the keys' bytes.
+        let keys = Vec::from_iter(names.iter().map(|name| format!("f/{name}/key")));
+        let list = async |after: Option<String>| {
+            let start = Vec::from_iter(after.iter().flat_map(|it| it.split('/')));
+            let is_before =
+                |key: &String| key.split('/').take(start.len()).le(start.iter().copied());
+            let first = if after.is_some() { keys.partition_point(is_before) } else { 0 };
+            let page = keys[first..].iter().take(PAGE_KEYS);
+            Ok(page.map(|key| Listed { key: key.clone(), bytes: 0 }).collect())
+        };
+        let cuts = Vec::from_iter(names.iter().step_by(701).cloned());
+        for (cuts, is_whole) in [(&[][..], false), (&cuts, false), (&[], true), (&cuts, true)] {
+            let seen = RefCell::new(BTreeSet::new());
+            let visit = async |page: Vec<Listed>| {
+                seen.borrow_mut().extend(page.into_iter().map(|it| it.key));
+                Ok(())
+            };
+            let walk = Walk { folder: "f/", width: 16, keeps_namespaces_whole: is_whole };
+            walk.run_cut(cuts, list, visit).await.unwrap();
+            assert_eq!(seen.take().len(), keys.len());
         }
     }
 
