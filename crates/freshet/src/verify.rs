@@ -82,7 +82,9 @@ async fn verify(arguments: Arguments) -> Result<()> {
     let mut results = stream::iter(&names).map(verify).buffered(concurrency.into());
     let (mut damaged, mut unchecked, mut newest_owner) = (0, 0, None);
     while let Some((name, result, borrowers)) = results.next().await {
-        let has_loss = |it: &Verification| !it.damage.is_empty() || !it.lost_history.is_empty();
+        let has_loss = |it: &Verification| {
+            !it.damage.is_empty() || !it.lost_history.is_empty() || !it.lost_digests.is_empty()
+        };
         damaged += usize::from(result.as_ref().is_ok_and(has_loss));
         newest_owner = newest_owner.max(result.as_ref().ok().and_then(|found| found.owner));
         unchecked += usize::from(result.is_err());
@@ -135,6 +137,7 @@ fn describe(found: &Verification, list_unused: bool) -> String {
     let mut lines = vec![match found.damage[..] {
         [_, ..] => "DAMAGED".into(),
         [] if !found.lost_history.is_empty() => "DAMAGED: some of its past is lost".into(),
+        [] if !found.lost_digests.is_empty() => "DAMAGED: a record of its resends is lost".into(),
         [] if !found.lost_safeguards.is_empty() => "sound, but unguarded".into(),
         [] if !found.exists => "sound (deleted)".into(),
         [] => format!(
@@ -145,6 +148,10 @@ fn describe(found: &Verification, list_unused: bool) -> String {
     lines.extend(
         found.damage.iter().chain(&found.lost_history).chain(&found.lost_safeguards).cloned(),
     );
+    lines.extend(found.lost_digests.iter().map(|(reason, until)| {
+        let until = freshet_model::request::format_datetime(*until);
+        format!("{reason}. Changes with a new Idempotency-Key are refused until {until}, and no purge helps")
+    }));
     let unused = [
         ("orphans", &found.orphans),
         ("unfinished", &found.unfinished),

@@ -55,9 +55,11 @@ pub struct Verification {
     /// The same for those that fail no request, but without which a further loss could go unnoticed,
     /// or could not be repaired.
     pub lost_safeguards: Vec<String>,
-    /// The same for those that are kept only for undoing, or to recognise old resends. Only a request that needs
-    /// that part of the past fails.
+    /// The same for those that are kept only for undoing. Only a request that needs that part of the past fails.
     pub lost_history: Vec<String>,
+    /// The same for the digests by which old resends are recognised, each with the time when it would have ended.
+    /// Until then, a change that would have to be looked for there is refused.
+    pub lost_digests: Vec<(String, i64)>,
     /// What no head can need again, and so awaits collection.
     pub orphans: Vec<Listed>,
     /// What an owner may yet commit or publish.
@@ -184,9 +186,12 @@ impl Verifier<'_> {
                 let mut lost_safeguards = self.find_lost_safeguards(name, &latest).await?;
                 lost_safeguards
                     .extend(round.single_copies.split_off(&latest.position).into_values());
-                let mut found = Verification { lost_safeguards, ..round.conclude(listed) };
-                found.lost_history.extend(self.find_lost_digests(&latest).await?);
-                return Ok(found);
+                let lost_digests = self.find_lost_digests(&latest).await?;
+                return Ok(Verification {
+                    lost_safeguards,
+                    lost_digests,
+                    ..round.conclude(listed)
+                });
             }
             known_sound.append(&mut round.sound);
             head = latest;
@@ -194,11 +199,11 @@ impl Verifier<'_> {
         Err(unavailable("the namespace changes faster than it can be read"))
     }
 
-    async fn find_lost_digests(&self, head: &Head) -> Result<Vec<String>, Error> {
+    async fn find_lost_digests(&self, head: &Head) -> Result<Vec<(String, i64)>, Error> {
         let mut lost = Vec::new();
         for info in head.digests.current(self.bucket.time_of_day()) {
             match read_twice_if_damaged(|| info.read(self.bucket)).await {
-                Err(Error::Damaged(reason)) => lost.push(reason),
+                Err(Error::Damaged(reason)) => lost.push((reason, info.until)),
                 other => drop(other?),
             }
         }
