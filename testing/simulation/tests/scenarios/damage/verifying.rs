@@ -62,13 +62,18 @@ fn a_digest_that_is_lost_or_cut_short_is_reported() {
         let row = json!({"upsert_rows": [{"id": 1}]});
         assert_eq!(rig.call("POST", "/v2/namespaces/tenant", row, Some("key")).await.0, 200);
         sleep(ms(700_000)).await;
-        assert_eq!(rig.verify().await[0].lost_history, [""; 0]);
+        let found = rig.verify().await.remove(0);
+        assert!(found.lost_history.is_empty() && found.lost_digests.is_empty(), "{found:?}");
         let mut keys = rig.world.storage.objects.contents().into_keys();
         let key = keys.find(|key| key.starts_with("digests/")).unwrap();
         for damaged in [Some(rig.world.storage.read(&key).unwrap().slice(..10)), None] {
             rig.replace(&key, damaged);
             let found = rig.verify().await.remove(0);
-            assert!(matches!(&found.lost_history[..], [lost] if lost.contains(&key)), "{found:?}");
+            assert!(
+                matches!(&found.lost_digests[..], [(lost, _)] if lost.contains(&key)),
+                "{found:?}"
+            );
+            assert_eq!(found.lost_history, [""; 0]);
         }
     });
 }
