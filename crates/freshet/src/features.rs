@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use freshet_bucket::Bucket;
-use freshet_cluster::{Roster, read_roster, turn_on};
+use freshet_cluster::{Roster, await_uptake, read_roster, turn_on};
 use freshet_host::Host;
 use freshet_storage::features::{ALL, up_to};
 
@@ -29,8 +29,8 @@ pub fn run(Arguments { bucket: url, enable }: Arguments) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let host = Host::system(1);
         let bucket = Bucket::new(host.clone(), crate::store::open(&url)?);
-        if let Some(name) = enable {
-            let feature = ALL.iter().find(|feature| feature.name == name);
+        if let Some(name) = &enable {
+            let feature = ALL.iter().find(|feature| feature.name == *name);
             let feature = feature.with_context(|| format!("this build has no feature `{name}`"))?;
             for feature in up_to(*feature) {
                 let turned_on = turn_on(&host, &bucket, feature).await;
@@ -38,6 +38,11 @@ pub fn run(Arguments { bucket: url, enable }: Arguments) -> Result<()> {
             }
         }
         let (roster, _) = read_roster(&bucket).await.with_context(|| format!("reading {url}"))?;
+        if enable.is_some() {
+            // Once this command has ended, clients count on the feature. A node writes as before until it has noticed.
+            let late = await_uptake(&host, &bucket, &roster).await.join(", ");
+            ensure!(late.is_empty(), "it is on, but these nodes have not noticed yet: {late}");
+        }
         let offered = roster.members.iter().flat_map(|member| &member.features);
         let in_cluster = roster.features.iter().chain(offered).map(String::as_str);
         for name in BTreeSet::from_iter(in_cluster.chain(ALL.iter().map(|it| it.name))) {

@@ -109,7 +109,7 @@ async fn check_not_in_use(
     force: bool,
 ) -> Result<(), AdoptError> {
     let token = host.random();
-    bucket.put(&pulse::key(token), pulse::body(0)).await?;
+    bucket.put(&pulse::key(token), pulse::body(0, None)).await?;
     let questions = copied.members.iter().map(|member| {
         host.timeout(MAX_WAIT, first_contact::ask(transport, (member, &copied.secret), token, None))
     });

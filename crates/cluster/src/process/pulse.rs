@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use super::reader;
 use super::state::Shared;
-use crate::PULSES_PREFIX;
+use crate::{PULSES_PREFIX, RosterVersion};
 
 /// Google Cloud Storage takes one write a second to a key.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -38,8 +38,11 @@ const DELETE_LIMIT: Duration = Duration::from_secs(2);
 const CHECK_SPACING: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
-struct Beat {
-    count: u64,
+pub(super) struct Beat {
+    pub count: u64,
+    /// The latest that the process had seen. Earlier builds do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub roster: Option<RosterVersion>,
     /// Always zero. A build without `format-8` cannot read a pulse that lacks it.
     lease: Duration,
 }
@@ -58,8 +61,8 @@ pub fn is_pulse_key(listed: &str) -> bool {
     token.is_some_and(|token| key(token) == listed)
 }
 
-pub(super) fn body(count: u64) -> Bytes {
-    envelope::encode(&Beat { count, lease: Duration::ZERO })
+pub(super) fn body(count: u64, roster: Option<RosterVersion>) -> Bytes {
+    envelope::encode(&Beat { count, roster, lease: Duration::ZERO })
 }
 
 /// How far one process's pulse had come: its token and its count. Unlike the roster's secret, it tells
@@ -119,7 +122,8 @@ impl Pulse {
         let key = key(shared.first_token);
         self.sent += 1;
         let when = self.tag.clone().map_or(Precondition::Absent, Precondition::Matches);
-        if let Ok(tag) = shared.bucket.put_once(&key, body(self.sent), when).await {
+        let body = body(self.sent, Some(shared.view.load().roster.version));
+        if let Ok(tag) = shared.bucket.put_once(&key, body, when).await {
             self.go_on_from(shared, self.sent, Some(tag));
             return Ok(());
         }
