@@ -99,7 +99,5 @@ It also remembers where to cut the listing of the markers. These are counts from
 
 - For 40 s after a node is lost, a poll lists the reminders too, so its cost then follows the namespaces that were written in the last day.
 - A poll reads the notes of every tenant, and each page reads them again.
-- A note that the bucket loses is not noticed. A following backup's daily visit bounds the harm there.
-- On a folder there is no second clock. If the machine's goes back by more than eight seconds, and is forward again by the next poll, that can miss a change.
-- A restore that is killed between its swap and its note is listed only once it is run again.
+- Lost and late notes, wrong clocks and killed restores were left too, and [have been dealt with since](notes-by-numbers.md).
 - Ordering by `$written_at` reads the matching rows of a copied segment until that is merged.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** lost data
 - **Found by:** an independent tester of the operator's tools
-- **Test:** `a_damaged_image_does_not_let_a_new_cluster_remove_the_sound_backups`, `only_the_original_cluster_deletes_or_replaces_what_an_earlier_build_backed_up` in `crates/freshet/tests/cluster/backup_succession.rs`, and `no_backup_expires_while_the_store_does_not_show_whose_a_name_is` in `testing/simulation/tests/scenarios/backup_stores.rs`
+- **Test:** `a_damaged_image_does_not_let_a_new_cluster_remove_the_sound_backups`, `only_the_original_cluster_deletes_or_replaces_what_an_earlier_build_backed_up` in `crates/freshet/tests/cluster/backup_succession.rs`, and `no_backup_expires_while_the_store_does_not_show_whose_a_name_is` in `testing/simulation/tests/scenarios/backup_stores.rs`, and `keep_spares_the_last_sound_backup_of_a_namespace_whose_carried_one_is_damaged` in `testing/simulation/tests/scenarios/following.rs`
 
 ## How it showed
 
@@ -25,6 +25,10 @@ The fix of [keep_destroys_another_clusters_backup](keep_destroys_another_cluster
 
 Old backups stay while a backed-up namespace's head cannot be read. The first backup after an upgrade fails for the deleted and replaced namespaces if no other is left to vouch for the cluster, until `backups erase` gives them up.
 
-## What it does not cover
+## Segments and entries
 
-`--keep` reads no segments or entries, so it does not notice that those of a carried line are damaged. `verify` does.
+At first only the carried image was read, so damage to its segments or entries still let the last sound backup go.
+To read the whole namespace before each expiry would have had backups by `--prefix` read the whole archive in every run. To do so only before the last other image goes would have missed damage that all the later ones share.
+
+Now the oldest image that stays is read, but only in the files that an expiring image does without. If those are sound, it is as good as any that goes. Each file comes to that once. If they are not, the carried image is tried, and else nothing expires.
+A following backup does the same for the namespaces that keep failing. Files under a revoked key count as sound, or one customer could keep everyone's deleted rows.

@@ -62,10 +62,11 @@ impl Archive {
         }
     }
 
-    /// `--keep` leaves a gap after a backup that it spares for a restore, or when it is interrupted.
+    /// `--keep` leaves a gap after a backup that it spares for a restore, or when it is interrupted. A following backup
+    /// leaves one after each that lasts.
     async fn check_none_was_between(&self, earlier: i64, next: i64) -> Result<(), Error> {
         match self.catalog(next).await {
-            Ok(catalog) if catalog.follows > Some(earlier) => refuse!(
+            Ok(catalog) if catalog.may_follow_another_than(earlier) => refuse!(
                 "the backups between {} and {} have been removed. Give one of those two times",
                 format_datetime(earlier),
                 format_datetime(next)
@@ -88,9 +89,16 @@ impl Archive {
 
     /// The backup of exactly this `time`.
     pub async fn catalog(&self, time: i64) -> Result<Catalog, Error> {
+        self.catalog_if_kept(time).await?.ok_or_else(|| missing(&catalog_key(time)))
+    }
+
+    /// The same, or `None` if it is not there. One that was listed may have expired since.
+    pub async fn catalog_if_kept(&self, time: i64) -> Result<Option<Catalog>, Error> {
         let key = &catalog_key(time);
-        let (catalog, _) = self.read::<Catalog>(key).await?.ok_or_else(|| missing(key))?;
-        if catalog.time == time { Ok(catalog) } else { Err(damaged(key, "it is misplaced")) }
+        match self.read::<Catalog>(key).await? {
+            Some((catalog, _)) if catalog.time != time => Err(damaged(key, "it is misplaced")),
+            found => Ok(found.map(|(catalog, _)| catalog)),
+        }
     }
 
     /// From the first sound copy in the namespace's `folder`.

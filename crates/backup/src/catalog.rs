@@ -133,6 +133,15 @@ impl Selection {
 }
 
 impl Catalog {
+    /// Whether a backup may have been taken between the one of that `earlier` time and this.
+    pub(crate) fn may_follow_another_than(&self, earlier: i64) -> bool {
+        /// A following backup that works saves more often than this.
+        const LONGEST_PAUSE_MS: i64 = 30_000;
+        // The first build that could follow left interim backups out of `follows`. Only it gave these two the same time.
+        let omits_interim = self.followed.as_ref().is_some_and(|it| it.until == self.began);
+        self.follows > Some(earlier) || omits_interim && self.time - earlier > LONGEST_PAUSE_MS
+    }
+
     /// The lines of the `selection`. It is an error if one of its names has none, or there are none at all.
     pub fn select(&self, selection: &Selection) -> Result<Vec<(Name, Line)>, Error> {
         if let Some(name) = selection.unmatched(self.namespaces.keys()) {

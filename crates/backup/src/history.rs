@@ -77,6 +77,12 @@ impl History {
         images.filter(|(_, last)| is_kept(last)).map(|(id, _)| *id).collect()
     }
 
+    /// Which of those `images` of `name` will be the first to expire.
+    pub fn oldest_of(&self, name: &Name, images: &BTreeSet<ObjectId>) -> Option<ObjectId> {
+        let all = self.namespaces.get(name)?.images.iter().filter(|(id, _)| images.contains(id));
+        all.min_by_key(|(_, last)| last.iter().max()).map(|(id, _)| *id)
+    }
+
     fn interims_since(&self, oldest: i64) -> i64 {
         self.oldest_interim.map_or(oldest, |it| it.max(oldest))
     }

@@ -11,6 +11,7 @@
 
 mod archive;
 mod capture;
+mod carried;
 mod catalog;
 mod erase;
 mod follow;
@@ -45,4 +46,4 @@ pub use restore::job::{Job, Request};
 pub use restore::{Restored, Restorer};
 pub use take::{Options, Taken, take};
 pub use transfer::{Progress, Transfers};
-pub use verify::verify;
+pub use verify::{Verified, verify, verify_backup};

@@ -1,4 +1,4 @@
-//! Notes by which a restore keeps `--keep` from removing the backup that it reads.
+//! Notes by which a restore, or a check, keeps `--keep` from removing the backup that it reads.
 //!
 //! A restore stores its note, and then sees that its catalog is still there. A backup reads the notes, deletes the
 //! other expired catalogs, and reads the notes again. So a note that comes too late to keep its catalog still keeps
@@ -10,16 +10,18 @@ use std::time::Duration;
 use freshet_bucket::Listed;
 use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
-use freshet_model::Error;
+use freshet_model::{Error, Name};
 use freshet_storage::list::list_all;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Archive;
+use crate::catalog::Line;
 use crate::layout::READERS;
 use crate::transfer::Transfers;
 
 /// The note of a restore that was killed counts for so long, by the time of day of a cluster's store.
 pub(crate) const LIFETIME: Duration = Duration::from_secs(12 * 3600);
+pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(600);
 
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -41,10 +43,10 @@ pub(crate) async fn announce(
     archive: &Archive,
     transfers: &Transfers,
     restore: u64,
-    backup: i64,
-    images: BTreeSet<ObjectId>,
+    (backup, lines): (i64, &[(Name, Line)]),
     until: i64,
 ) -> Result<(), Error> {
+    let images = lines.iter().map(|(_, line)| line.image).collect();
     transfers
         .put(&archive.bucket, &key(restore), envelope::encode(&Note { until, backup, images }))
         .await

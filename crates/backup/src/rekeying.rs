@@ -86,4 +86,9 @@ impl TriedKeys {
         }
         outcome.map(|()| encrypting)
     }
+
+    /// Has those that were refused tried again. A customer can enable a key at any time.
+    pub fn forget_refusals(&self) {
+        self.0.lock().retain(|_, trial| trial.peek().is_none_or(Result::is_ok));
+    }
 }

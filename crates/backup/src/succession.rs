@@ -64,6 +64,9 @@ pub(crate) struct Succession<'a> {
     pub previous: &'a Catalog,
     /// See [`is_original`].
     pub is_original: bool,
+    /// Set if the previous backup followed this very cluster, and speaks for its lines only up to this time. It repeats
+    /// them without looking, so one that is not carried says nothing against a restore that was made later.
+    pub followed_until: Option<i64>,
 }
 
 impl Succession<'_> {
@@ -89,7 +92,9 @@ impl Succession<'_> {
         let is_up_to_date = match head.restores.last() {
             Some(restore) => {
                 let is_as_of = |stamp| present.is_unwritten_since(stamp);
+                let followed_until = self.followed_until.filter(|_| line.carried_from.is_none());
                 restore.newest_backup >= taken
+                    || followed_until.is_some_and(|until| Some(until) <= restore.stamp)
                     || restore.image == line.image && restore.stamp.is_none_or(is_as_of)
             }
             // An earlier build left no mark in a line, and no record of a restore in a head.

@@ -25,8 +25,8 @@ use parking_lot::Mutex;
 
 use crate::archive::Archive;
 use crate::capture::{Captured, capture, read_head};
+use crate::carried::{self, AtStake};
 use crate::catalog::{Catalog, HeadMark, Line, Selection};
-use crate::history::History;
 use crate::image::{File, Image, check_segment, decode_entry};
 use crate::inventory::{self, Inventory, list_in_ranges};
 use crate::layout::{self, CATALOGS, catalog_key, parse_catalog_key};
@@ -92,10 +92,12 @@ pub async fn take(
         let is_original = is_original(source, archive, previous, &inventory).await;
         let (inventory, keys) = (Mutex::new(inventory), &TriedKeys::default());
         let unmatched = &Mutex::new(UnmatchedKeys::of(rekeys));
+        let followed = previous.followed.as_ref().filter(|_| previous.source == source.location());
+        let followed_until = followed.map(|it| it.until);
         let backup = Backup {
             source,
             lock: &lock,
-            succession: Succession { archive, previous, is_original },
+            succession: Succession { archive, previous, is_original, followed_until },
             transfers,
             rekeys,
             unmatched,
@@ -129,7 +131,10 @@ pub async fn take(
         history.add(catalog.clone());
         let pruned = async {
             inherited.finish(&lock).await?;
-            check_carried(archive, &history, &inventory, oldest).await?;
+            let carried =
+                history.latest.namespaces.iter().filter(|(_, it)| it.carried_from.is_some());
+            let at_stake = AtStake::among(carried.map(|(name, _)| name), &history, oldest);
+            carried::check(archive, transfers, at_stake).await?;
             prune(&lock, &history, inventory, oldest, Some(began), &BTreeSet::new()).await
         };
         let rekeyed = unmatched.lock().check();
@@ -197,31 +202,6 @@ fn lines(
         }
     }
     (lines, failures)
-}
-
-/// Fails if the backups before `oldest` have a state of a namespace whose carried image cannot be read. That state may
-/// be the only one that can be restored.
-async fn check_carried(
-    archive: &Archive,
-    history: &History,
-    inventory: &Inventory,
-    oldest: i64,
-) -> Result<(), Error> {
-    let is_at_stake = |(name, line): &(&Name, &Line)| {
-        line.carried_from.is_some()
-            && history.images_since(name, i64::MIN) != history.images_since(name, oldest)
-    };
-    let check = async |(name, line): (&Name, &Line)| {
-        let folder = inventory.get(name).cloned().unwrap_or_default();
-        match archive.image(name, &folder, line.image).await {
-            Err(Error::Damaged(reason)) => Err(Error::Damaged(format!(
-                "{reason}. No backup is removed until '{name}' is backed up again, or erased"
-            ))),
-            read => read.map(drop),
-        }
-    };
-    let lines = stream::iter(history.latest.namespaces.iter().filter(is_at_stake));
-    lines.map(check).buffered(CONCURRENT_OBJECTS).try_collect().await
 }
 
 /// The copying of one backup.

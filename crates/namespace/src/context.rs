@@ -159,8 +159,8 @@ impl Context {
     }
 
     /// No change is acknowledged before this has passed. See [`ChangeLog::await_cover`].
-    pub(crate) async fn await_change_note(&self) -> Result<(), Error> {
-        let Some(cover) = self.changes.await_cover() else { return Ok(()) };
+    pub(crate) async fn await_change_note(&self, name: &Name) -> Result<(), Error> {
+        let Some(cover) = self.changes.await_cover(name) else { return Ok(()) };
         let cover = cover.shared();
         let attempt = || async {
             let covered = self.host.timeout(NOTE_ROUND, cover.clone()).await;

@@ -37,15 +37,13 @@ pub(crate) async fn list(
             && wanted.prefixes.iter().any(|prefix| name.as_str().starts_with(prefix))
             && (wanted.filter)(name)
     };
-    let (witnesses, reads) = (Witnesses::Asked { asked_at, answers }, bucket.sparing());
-    let Changed { changes, until } =
+    let (witnesses, reads) = (Witnesses { asked_at, answers }, bucket.sparing());
+    let Changed { names, until } =
         context.change_reader.since(&reads, since, witnesses, &is_wanted).await?;
-    let Some(changes) = changes else {
+    let Some(names) = names else {
         return Ok((list::list(host, bucket, wanted, after, limit).await?, until));
     };
-    let mut names = Vec::from_iter(changes.into_iter().map(|it| it.name));
-    names.dedup();
-    Ok((list::list_among(host, bucket, wanted, names, limit).await?, until))
+    Ok((list::list_among(host, bucket, wanted, Vec::from_iter(names), limit).await?, until))
 }
 
 async fn ask(context: &Context, node: Incarnation) -> Option<Unstored> {

@@ -1,18 +1,19 @@
 //! A backup that follows its cluster.
 //!
-//! Every few seconds, a *round* asks the [change notes](freshet_storage::changes) what has changed, visits only those
+//! Every few seconds, a *round* reads what the [change notes](freshet_storage::changes::Cursor) have gained, visits only those
 //! namespaces, and saves a catalog. Each catalog is a whole backup, which [says](crate::Followed) how far it goes. One
 //! in each hour lasts, and the others are *interim* ones, which are removed after a few minutes.
 //!
 //! It keeps the archive's lock, and so can keep in memory what an ordinary backup reads afresh. If a change to the
 //! archive may have failed, it takes the lock anew, which settles that as it would for another command.
 //!
-//! A slow or failing namespace holds up no other. All are also visited once a day, in case a note was lost, and the
+//! A slow or failing namespace holds up no other. All are also visited once a day, in case several notes were lost, and the
 //! archive is [audited](audit) every ten minutes, in case an object was.
 
 mod audit;
 mod follower;
 mod round;
+mod scan;
 mod visits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_model::{Error, refuse};
-use freshet_storage::changes::{CLOCK_MARGIN_MS, Reader};
+use freshet_storage::changes::CLOCK_MARGIN_MS;
 use freshet_storage::features::FORMAT_8;
 
 pub use self::follower::{Event, Follower};
@@ -58,6 +59,15 @@ impl Follower<'_> {
         }
     }
 
+    /// How far an earlier run had come, if the latest backup is one of its own. An ordinary one may have left names out.
+    pub async fn earlier_complete_until(&self) -> Option<i64> {
+        // This also has the store tell its time, against which the answer will be held.
+        read_known_roster(self.source).await.ok()?;
+        let latest = self.archive.catalog_at(None).await.ok()?;
+        let followed = latest.followed.filter(|_| latest.source == self.source.location())?;
+        Some(followed.complete_until(|_| true))
+    }
+
     /// Takes an ordinary backup, since no note tells of what was erased or deleted from the archive. Says how far that goes.
     async fn begin(&self) -> Result<Followed, Error> {
         let Self { source, archive, transfers, keep, rekeys, report } = *self;
@@ -90,8 +100,8 @@ impl Follower<'_> {
         };
         let is_ours = latest.source == self.source.location();
         let start = latest.followed.as_ref().filter(|_| is_ours).unwrap_or(start).clone();
-        let (keys, reader) = (Default::default(), Reader::expecting(latest.namespaces.keys()));
-        let visitor = Visitor { follower: self, lock, inherited, is_original, keys, reader };
+        let keys = Default::default();
+        let visitor = Visitor { follower: self, lock, inherited, is_original, keys };
         Rounds::new(&visitor, history, start, prunes_from).run().await
     }
 }

@@ -1,22 +1,22 @@
 //! The rounds of a following backup. Visits, pruning and audits go on beside every step.
 
 use std::collections::BTreeSet;
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::pin::pin;
 use std::time::Duration;
 
 use freshet_format::envelope;
 use freshet_host::Instant;
 use freshet_model::{Error, Name};
-use freshet_storage::changes::{self, Change, Changed, Witnesses};
-use freshet_storage::errors::unavailable;
-use freshet_storage::paths::HEADS;
+use freshet_storage::changes::{self, CLOCK_MARGIN_MS, Cursor};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
 
 use super::audit::{Audited, Needs, audit};
 use super::follower::{Event, Follower};
-use super::visits::{Visitor, Visits};
+use super::scan::Step;
+use super::visits::{LACKS_NO_WRITE, Visitor, Visits};
+use crate::carried::{self, AtStake};
 use crate::catalog::{Catalog, Followed, Selection};
 use crate::history::History;
 use crate::layout::catalog_key;
@@ -34,29 +34,34 @@ const LASTING_INTERVAL_MS: i64 = 3_600_000;
 const INTERIM_LIFE_MS: i64 = 600_000;
 /// A step of the daily visit to every namespace, and a pass of pruning, come this often.
 const CHORE_INTERVAL: Duration = Duration::from_secs(60);
-const CHORES_A_DAY: usize = 24 * 60;
 /// From the end of one audit to the start of the next.
 const AUDIT_INTERVAL: Duration = Duration::from_secs(600);
 /// No visit to these can begin while they are pruned.
 const PRUNED_AT_ONCE: usize = 128;
+/// Once `--keep` has been held back for a damaged backup, that is read again after this time.
+const DAMAGE_PAUSE: Duration = Duration::from_secs(3600);
 
-/// The time before which backups have expired, and the backups that are left.
-type Pruning = Result<(i64, Vec<i64>), Error>;
+/// What a pass of pruning has done.
+struct Pruning {
+    /// The backups before this have expired.
+    oldest: i64,
+    left: Vec<i64>,
+    /// Whether a [carried] namespace has kept any from expiring.
+    is_held_back: bool,
+}
 
 pub(super) struct Rounds<'a> {
     visitor: &'a Visitor<'a>,
     history: History,
     visits: Visits<'a>,
-    /// Every change that was acknowledged before this has been found.
-    until: i64,
-    /// What the last poll found. The next overlaps it.
-    found: BTreeSet<Change>,
+    /// All that it has found is among the visits.
+    cursor: Cursor,
     /// How far the daily visit and the pruning have come through the names, and when each goes on.
     scan: (Option<Name>, Instant),
     pruned: (Option<Name>, Instant),
-    /// Those of the daily visit, whose folders may hold what no catalog ever named.
-    unpruned: BTreeSet<Name>,
-    pruning: Option<BoxFuture<'a, Pruning>>,
+    pruning: Option<BoxFuture<'a, Result<Pruning, Error>>>,
+    /// No lasting backup expires before this.
+    expires_from: Instant,
     pruning_error: Option<Error>,
     /// What the last audit has learnt and when the next is due, unless that is under way.
     audited: Option<(Needs, Instant)>,
@@ -77,12 +82,11 @@ impl<'a> Rounds<'a> {
             scan: (names.clone().nth(place).cloned(), host.now() + CHORE_INTERVAL),
             pruned: (None, prunes_from),
             visits: Visits::new(visitor, &history.latest, start.behind),
-            until: start.until,
+            cursor: Cursor::new(start.until, names),
             visitor,
             history,
-            found: BTreeSet::new(),
-            unpruned: BTreeSet::new(),
             pruning: None,
+            expires_from: host.now(),
             pruning_error: None,
             audited: Some((Needs::new(), host.now() + AUDIT_INTERVAL)),
             audit: None,
@@ -128,7 +132,10 @@ impl<'a> Rounds<'a> {
         };
         self.pruning = None;
         match pruning {
-            Ok((oldest, left)) => {
+            Ok(Pruning { oldest, left, is_held_back }) => {
+                if is_held_back {
+                    self.expires_from = self.visitor.lock.archive.host.now() + DAMAGE_PAUSE;
+                }
                 self.history.forget(&std::mem::take(&mut self.visits.withheld), oldest, &left);
             }
             Err(error) => self.pruning_error = Some(error),
@@ -148,7 +155,7 @@ impl<'a> Rounds<'a> {
             .iter()
             .filter(|it| is_latest(&it.0, it.1))
             .for_each(|it| report(Event::Trouble(&it.2)));
-        self.visits.add_doubted(broken.into_iter().map(|it| it.0).collect(), self.until);
+        self.visits.add_doubted(broken.into_iter().map(|it| it.0).collect(), self.cursor.until());
     }
 
     async fn beside<T>(&mut self, work: impl Future<Output = T>) -> T {
@@ -163,48 +170,33 @@ impl<'a> Rounds<'a> {
     }
 
     async fn find_changes(&mut self) -> Result<(), Error> {
-        let (Visitor { follower, reader, .. }, since) = (self.visitor, self.until);
-        let Follower { source, archive, .. } = **follower;
+        let Follower { source, archive, .. } = *self.visitor.follower;
+        let (cursor, since) = (self.cursor.clone(), self.cursor.until());
         let poll = async {
             // A bucket that has been emptied must not pass for one in which nothing changes.
             read_known_roster(source).await?;
-            reader.since(source, since, Witnesses::None, &|_| true).await
+            cursor.step(&archive.host, source).await
         };
-        let Changed { changes, until } = self.beside(poll).await?;
-        let names = match &changes {
-            Some(changes) => changes.difference(&self.found).map(|it| it.name.clone()).collect(),
-            None => {
-                // The nodes of an idle cluster may have stored no note yet. Reading is all that a backup needs, though.
-                let _ = self.beside(changes::note_once(&archive.host, source, &[])).await;
-                let latest = self.history.latest.clone();
-                self.beside(list_names(source, &Selection::default(), &latest)).await?
-            }
-        };
-        self.visits.add(names, since);
-        (self.found, self.until) = (changes.unwrap_or_default(), until);
+        let (found, cursor) = self.beside(poll).await?;
+        if let Some(since) = found.anything_since {
+            // The nodes of an idle cluster may have stored no note yet. Reading is all that a backup needs, though.
+            let _ = self.beside(changes::note_once(&archive.host, source, &[])).await;
+            let latest = self.history.latest.clone();
+            let names = self.beside(list_names(source, &Selection::default(), &latest)).await?;
+            self.visits.add(names, since);
+        }
+        self.visits.add(found.changed, since);
+        self.visits.add(found.rewritten, LACKS_NO_WRITE);
+        self.cursor = cursor;
         if archive.host.now() >= self.scan.1 {
             self.scan.1 = archive.host.now() + CHORE_INTERVAL;
-            self.scan_further().await?;
+            let step = Step::list(source, self.scan.0.clone(), self.visits.lines.len());
+            let step = self.beside(step).await?;
+            self.scan.0.clone_from(&step.last);
+            let names = step.names(&self.visits.lines);
+            self.visits.unpruned.extend(names.iter().cloned());
+            self.visits.add_doubted(names, self.cursor.until());
         }
-        Ok(())
-    }
-
-    /// Takes the next few names of the cluster and of the archive, whether or not they have changed.
-    async fn scan_further(&mut self) -> Result<(), Error> {
-        let (source, after) = (self.visitor.follower.source, self.scan.0.clone());
-        let count = (self.visits.lines.len() / CHORES_A_DAY + 1).min(1_000);
-        let after_key = after.as_ref().map(freshet_storage::paths::head);
-        let listed = self.beside(source.list(HEADS, after_key.as_deref(), count)).await;
-        let listed = listed.map_err(unavailable)?;
-        let names = listed.iter().filter_map(|it| Name::new(it.key.strip_prefix(HEADS)?).ok());
-        let mut names = BTreeSet::from_iter(names);
-        let last =
-            names.last().filter(|it| listed.len() == count && Some(*it) > after.as_ref()).cloned();
-        let range = (after.map_or(Unbounded, Excluded), last.clone().map_or(Unbounded, Included));
-        names.extend(self.visits.lines.range(range).map(|(name, _)| name.clone()));
-        self.visits.add_doubted(names.clone(), self.until);
-        self.unpruned.extend(names);
-        self.scan.0 = last;
         Ok(())
     }
 
@@ -222,18 +214,18 @@ impl<'a> Rounds<'a> {
             }
         }
         let is_interim = lasting.is_some_and(|it| time < it + LASTING_INTERVAL_MS);
-        let followed = Followed { until: self.until, behind, is_interim };
+        let followed = Followed { until: self.cursor.until(), behind, is_interim };
         let saved = Event::Saved {
             time,
             complete_until: followed.complete_until(|_| true),
             namespaces: self.visits.lines.len(),
             changed: std::mem::take(&mut self.visits.changed).len(),
-            failing: self.visits.failing(),
+            failing: self.visits.failing().count(),
         };
         let catalog = Catalog {
             time,
-            began: self.until,
-            follows: lasting,
+            began: followed.until + CLOCK_MARGIN_MS,
+            follows: self.history.last_time,
             source: follower.source.location(),
             namespaces: self.visits.lines.clone(),
             followed: Some(followed),
@@ -253,13 +245,14 @@ impl<'a> Rounds<'a> {
             return;
         }
         let time = visitor.follower.source.time_of_day().min(self.history.latest.time);
-        let keep =
-            visitor.follower.keep.filter(|_| self.visits.allow_expiry(time - INTERIM_LIFE_MS));
+        let may_expire =
+            now >= self.expires_from && self.visits.allow_expiry(time - INTERIM_LIFE_MS);
+        let keep = visitor.follower.keep.filter(|_| may_expire);
         let age_ms = keep.and_then(|keep| i64::try_from(keep.as_millis()).ok());
         let oldest = age_ms.map_or(i64::MIN, |age| time.saturating_sub(age));
         self.history.oldest_interim = Some(time - INTERIM_LIFE_MS);
 
-        let Self { history, visits, unpruned, .. } = self;
+        let Self { history, visits, .. } = self;
         let after = self.pruned.0.take().map_or(Unbounded, Excluded);
         let expired = history.namespaces.range((after, Unbounded)).map(|(name, _)| name);
         let expired = expired.filter(|name| history.has_expired(name, oldest));
@@ -268,14 +261,16 @@ impl<'a> Rounds<'a> {
         let expired =
             Vec::from_iter(expired.filter(|it| is_free(it)).take(PRUNED_AT_ONCE).cloned());
         let last = expired.get(PRUNED_AT_ONCE - 1).cloned();
-        let mut names = BTreeSet::from_iter(unpruned.extract_if(.., is_free).take(PRUNED_AT_ONCE));
-        names.extend(expired);
+        let unpruned = visits.unpruned.iter().filter(|it| is_free(it)).take(PRUNED_AT_ONCE);
+        let names = BTreeSet::from_iter(unpruned.cloned().chain(expired));
+        visits.unpruned.retain(|name| !names.contains(name));
         self.pruned = (last.clone(), if last.is_some() { now } else { now + CHORE_INTERVAL });
 
         let (part, chosen) = (history.part(&names), names.clone());
+        let at_stake = AtStake::among(visits.failing(), history, oldest);
         visits.folders.retain(|name, _| !names.contains(name));
         visits.withheld = names;
-        self.pruning = Some(prune_part(visitor, part, chosen, oldest).boxed());
+        self.pruning = Some(prune_part(visitor, part, chosen, (oldest, at_stake)).boxed());
     }
 }
 
@@ -283,9 +278,12 @@ async fn prune_part(
     visitor: &Visitor<'_>,
     part: History,
     names: BTreeSet<Name>,
-    oldest: i64,
-) -> Pruning {
+    (oldest, at_stake): (i64, Vec<AtStake>),
+) -> Result<Pruning, Error> {
     let Visitor { follower, lock, inherited, .. } = visitor;
+    let checked = carried::check(&lock.archive, follower.transfers, at_stake).await;
+    let is_held_back = checked.inspect_err(|it| (follower.report)(Event::Trouble(it))).is_err();
+    let oldest = if is_held_back { i64::MIN } else { oldest };
     let list = async |name: Name| visitor.list(&name).await.map(|folder| (name, folder));
     let inventory = try_join_all(names.into_iter().map(list)).await?.into_iter().collect();
     inherited.finish(lock).await?;
@@ -295,5 +293,5 @@ async fn prune_part(
         Err(damage @ Error::Damaged(_)) => (follower.report)(Event::Trouble(&damage)),
         pruned => drop(pruned?),
     }
-    Ok((oldest, lock.archive.times().await?))
+    Ok(Pruning { oldest, left: lock.archive.times().await?, is_held_back })
 }

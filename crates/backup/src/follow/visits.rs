@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use freshet_host::{Backoff, Instant};
 use freshet_model::{Error, Name};
-use freshet_storage::changes::Reader;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -28,6 +27,8 @@ use crate::take::Backup;
 const CONCURRENT_VISITS: usize = 512;
 /// Between the visits to a namespace that keeps failing.
 const PAUSES: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(60));
+/// The time for a namespace that is visited for another reason than a write. It comes last, and adds no lag.
+pub(super) const LACKS_NO_WRITE: i64 = i64::MAX;
 
 /// What all visits under one lock share.
 pub(super) struct Visitor<'a> {
@@ -36,7 +37,6 @@ pub(super) struct Visitor<'a> {
     pub inherited: Inherited,
     pub is_original: bool,
     pub keys: TriedKeys,
-    pub reader: Reader,
 }
 
 struct Visited {
@@ -69,12 +69,13 @@ impl Visitor<'_> {
     async fn visit(
         &self,
         name: Name,
-        previous: Catalog,
+        (previous, followed_until): (Catalog, Option<i64>),
         folder: Option<Folder>,
         is_doubted: bool,
     ) -> Visited {
         let Follower { source, archive, transfers, rekeys, .. } = *self.follower;
-        let succession = Succession { archive, previous: &previous, is_original: self.is_original };
+        let is_original = self.is_original;
+        let succession = Succession { archive, previous: &previous, is_original, followed_until };
         if !is_doubted && let Some(line) = self.unchanged_line(&name, &succession).await {
             return Visited { name, line: Ok(Some(line)), folder, may_expire: true };
         }
@@ -143,6 +144,10 @@ pub(super) struct Visits<'a> {
     pub folders: Inventory,
     /// Those whose next visit is to check everything, as it does after a failure.
     doubted: BTreeSet<Name>,
+    /// When each line was taken, if that is known to have been from this cluster.
+    taken_at: BTreeMap<Name, i64>,
+    /// Those whose folders may hold what no catalog ever named.
+    pub unpruned: BTreeSet<Name>,
 }
 
 impl<'a> Visits<'a> {
@@ -150,6 +155,10 @@ impl<'a> Visits<'a> {
         let (lines, last_time) = (latest.namespaces.clone(), latest.time);
         let (changed, begun, ready, running, failures, withheld, folders) = Default::default();
         let doubted = waiting.keys().cloned().collect();
+        let is_ours = latest.source == visitor.follower.source.location();
+        let own = lines.iter().filter(|(_, line)| is_ours && line.carried_from.is_none());
+        let time = latest.followed.as_ref().map_or(latest.time, |it| it.until);
+        let taken_at = own.map(|(name, _)| (name.clone(), time)).collect();
         Self {
             visitor,
             lines,
@@ -163,6 +172,8 @@ impl<'a> Visits<'a> {
             withheld,
             folders,
             doubted,
+            taken_at,
+            unpruned: BTreeSet::new(),
         }
     }
 
@@ -186,6 +197,7 @@ impl<'a> Visits<'a> {
 
     /// Lets all that are waiting begin in their turn, unless they have just failed.
     pub fn release(&mut self) {
+        self.visitor.keys.forget_refusals();
         let now = self.visitor.lock.archive.host.now();
         let is_due =
             |name: &Name| self.failures.get(name).is_none_or(|it| it.retry_at <= Some(now));
@@ -204,12 +216,18 @@ impl<'a> Visits<'a> {
             }
             let Some(since) = self.waiting.remove(&name) else { continue };
             self.begun.insert(name.clone(), since);
-            let namespaces =
-                self.lines.get(&name).map(|it| (name.clone(), *it)).into_iter().collect();
+            // Our own catalogs call a line carried whenever it is behind.
+            let taken_at = self.taken_at.get(&name).copied();
+            let line = self.lines.get(&name).map(|line| Line {
+                carried_from: line.carried_from.filter(|_| taken_at.is_none()),
+                ..*line
+            });
+            let namespaces = line.map(|it| (name.clone(), it)).into_iter().collect();
             let previous = Catalog { time: self.last_time, namespaces, ..Catalog::default() };
             let is_doubted = self.doubted.remove(&name) || self.failures.contains_key(&name);
             let folder = self.folders.remove(&name);
-            self.running.push(self.visitor.visit(name, previous, folder, is_doubted).boxed());
+            self.running
+                .push(self.visitor.visit(name, (previous, taken_at), folder, is_doubted).boxed());
         }
     }
 
@@ -219,6 +237,9 @@ impl<'a> Visits<'a> {
             return std::future::pending().await;
         };
         let since = self.begun.remove(&name).expect("a visit has begun");
+        if line == Ok(None) && folder.as_ref().is_some_and(|it| !it.files.is_empty()) {
+            self.unpruned.insert(name.clone());
+        }
         self.folders.extend(folder.map(|it| (name.clone(), it)));
         match line {
             Ok(line) => {
@@ -227,9 +248,12 @@ impl<'a> Visits<'a> {
                     None => self.lines.remove(&name),
                 };
                 self.failures.remove(&name);
+                self.taken_at.remove(&name);
+                let now = self.visitor.follower.source.time_of_day();
+                self.taken_at.extend(line.map(|_| (name.clone(), now)));
                 if line.is_some_and(|it| it.is_unsettled) {
                     // Its last entry may yet turn out not to count, which no note would say.
-                    self.wait(name.clone(), i64::MAX);
+                    self.wait(name.clone(), LACKS_NO_WRITE);
                 }
                 if old.map(|it| it.image) != line.map(|it| it.image) {
                     self.changed.insert(name);
@@ -267,9 +291,9 @@ impl<'a> Visits<'a> {
         self.running.is_empty()
     }
 
-    /// How many have been reported for their last failure.
-    pub fn failing(&self) -> usize {
-        self.failures.values().filter(|it| it.retry_at.is_some()).count()
+    /// Those that have been reported for their last failure.
+    pub fn failing(&self) -> impl Iterator<Item = &Name> {
+        self.failures.iter().filter(|(_, it)| it.retry_at.is_some()).map(|(name, _)| name)
     }
 
     /// Those whose lines may lack writes, each with the time from which.

@@ -34,7 +34,8 @@ impl Resumed<'_> {
         let mut changed = BTreeMap::new();
         let times = restorer.archive.times().await?;
         for time in times.into_iter().filter(|time| self.backup < *time && *time <= newest) {
-            let lines = restorer.archive.catalog(time).await?.namespaces.into_iter();
+            let Some(later) = restorer.archive.catalog_if_kept(time).await? else { continue };
+            let lines = later.namespaces.into_iter();
             let lines = lines.filter(|(name, line)| self.differs_from(name, line));
             changed.extend(lines.map(|(name, _)| (name, time)));
         }

@@ -6,8 +6,6 @@
 //!
 //! The same command may also be meant for a later accident. Where it could be either, the operator must choose.
 
-use std::time::Duration;
-
 use freshet_bucket::{Bucket, Swapped, Tag};
 use freshet_format::envelope::{self, Stored};
 use freshet_model::request::format_datetime;
@@ -21,9 +19,7 @@ use super::intent::{Resumed, check_rekeys};
 use super::{Restored, Restorer};
 use crate::catalog::{Extent, Line, Selection};
 use crate::image::digest;
-use crate::readers::{self, LIFETIME};
-
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(600);
+use crate::readers::{self, LIFETIME, RENEWAL_INTERVAL};
 
 /// What an operator has asked to be restored.
 #[derive(Debug, Default)]
@@ -175,9 +171,9 @@ impl Job {
     }
 
     async fn announce(&self, restorer: &Restorer<'_>, until: i64) -> Result<(), Error> {
-        let images = self.lines.iter().map(|(_, line)| line.image).collect();
         let Restorer { archive, transfers, .. } = restorer;
-        readers::announce(archive, transfers, self.record.id, self.backup, images, until).await
+        readers::announce(archive, transfers, self.record.id, (self.backup, &self.lines), until)
+            .await
     }
 
     /// The record is swapped and never deleted, so that no late PUT can bring an ended restore back.

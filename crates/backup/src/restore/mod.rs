@@ -7,6 +7,7 @@
 mod head;
 mod intent;
 pub(crate) mod job;
+mod noting;
 mod upload;
 
 use std::sync::Arc;
@@ -17,7 +18,6 @@ use freshet_cluster::{Transport, read_roster};
 use freshet_format::{Feature, ObjectId};
 use freshet_model::{Changes, Error, LifeId, Name, Properties, refuse};
 use freshet_ownership::ask_for_release;
-use freshet_storage::changes::note_once;
 use freshet_storage::errors::unavailable;
 use freshet_storage::features::{BASELINE, FORMAT_8};
 use freshet_storage::head::restores::Restore;
@@ -31,6 +31,7 @@ use freshet_storage::paths;
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::{put_marker, put_reminder};
 
+use self::noting::Noting;
 use self::upload::{Upload, delete_leftovers, may_have_leftovers};
 use crate::archive::Archive;
 use crate::capture::{Captured, capture, list_log, read_head};
@@ -121,16 +122,18 @@ impl Restorer<'_> {
         self.check_features(BASELINE).await?;
         let keys = &TriedKeys::default();
         let newest_backup = self.archive.time_at(None).await?;
+        let noting = Noting::new(&self.archive.host, self.bucket);
         let restore = |name, image| {
             self.restore_one(
                 Restore { id, image, newest_backup, stamp: None },
-                keys,
+                (keys, &noting),
                 name,
                 rename(name),
             )
         };
         let results =
             passes::run(self.transfers, lines, |(name, it)| restore(name, it.image)).await;
+        noting.finish().await;
         Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 
@@ -146,7 +149,7 @@ impl Restorer<'_> {
     async fn restore_one(
         &self,
         record @ Restore { id: restore, image: id, .. }: Restore,
-        keys: &TriedKeys,
+        (keys, noting): (&TriedKeys, &Noting<'_>),
         from: &Name,
         name: Name,
     ) -> Result<Restored, Error> {
@@ -213,7 +216,12 @@ impl Restorer<'_> {
                 head.restores.add(Restore { stamp: Some(head.stamp()), ..record });
                 Ok(())
             };
-            (head, outcome) = (self.change_if_free(name, restore, fill).await?, Restored::Now);
+            let filling = Box::pin(self.change_if_free(name, restore, fill));
+            head = match tracks_changes {
+                true => noting.around((name, epoch), filling).await?,
+                false => filling.await?,
+            };
+            outcome = Restored::Now;
             // The swap itself may have outlasted the reminder.
             self.remind(name, epoch, wait_ms, due).await?;
             if may_have_leftovers(&head, epoch, &restored.contents) {
@@ -227,7 +235,7 @@ impl Restorer<'_> {
             return Ok(if was_ours { Restored::DeletedSince } else { Restored::NameInUse });
         }
         if tracks_changes {
-            note_once(host, bucket, std::slice::from_ref(name)).await?;
+            noting.note(name).await?;
         }
         // Until the floor shows the head, its loss would go unnoticed.
         SavedFloor::default().raise(bucket, name, Floor::of(&head)).await?;

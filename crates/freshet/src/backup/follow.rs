@@ -2,7 +2,6 @@
 
 use std::io::{Write, stderr, stdout};
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -15,6 +14,7 @@ use hyper::server::conn::http1::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 
 use super::{explain, time_text};
 use crate::process;
@@ -25,16 +25,17 @@ const SCRAPE_LIMIT: Duration = Duration::from_secs(5);
 const PREFIX_INTERVAL: Duration = Duration::from_secs(600);
 
 /// What the last catalog said.
+#[derive(Clone, Copy, Default)]
 struct Standing {
-    /// Until there is a catalog, the start of the process.
-    complete_until: AtomicI64,
-    failing: AtomicUsize,
+    /// `None` until a catalog has said how far it goes.
+    complete_until: Option<i64>,
+    failing: usize,
 }
 
 /// Runs until a signal stops it.
 pub(super) async fn run(follower: Follower<'_>, metrics_listen: Option<SocketAddr>) -> Result<()> {
     let (source, archive, stop) = (follower.source, follower.archive, process::termination());
-    let standing = &Standing { complete_until: source.time_of_day().into(), failing: 0.into() };
+    let standing = &watch::Sender::new(Standing::default());
     let listener = match metrics_listen {
         Some(address) => Some(TcpListener::bind(address).await.context("--metrics-listen")?),
         None => None,
@@ -45,12 +46,15 @@ pub(super) async fn run(follower: Follower<'_>, metrics_listen: Option<SocketAdd
     let has_begun = &tokio::sync::Notify::new();
     let report = &|event: Event<'_>| {
         if let Event::Saved { complete_until, failing, .. } = event {
-            standing.complete_until.store(complete_until, Relaxed);
-            standing.failing.store(failing, Relaxed);
+            standing.send_replace(Standing { complete_until: Some(complete_until), failing });
             has_begun.notify_one();
         }
         // A closed pipe must not end the backups.
         let _ = print(event, source.time_of_day());
+    };
+    let recall = async {
+        let earlier = follower.earlier_complete_until().await;
+        standing.send_modify(|it| it.complete_until = it.complete_until.or(earlier));
     };
     let copy_prefixes = async {
         loop {
@@ -62,15 +66,15 @@ pub(super) async fn run(follower: Follower<'_>, metrics_listen: Option<SocketAdd
         }
     };
     let render = || {
-        let lag_ms = source.time_of_day() - standing.complete_until.load(Relaxed);
-        render_metrics(lag_ms, standing.failing.load(Relaxed))
+        let Standing { complete_until, failing } = *standing.borrow();
+        render_metrics(complete_until.map(|it| source.time_of_day() - it), failing)
     };
     let follower = Follower { report, ..follower };
     tokio::select! {
         ended = follower.run() => match ended? {},
         () = stop => Ok(()),
         () = serve(listener, &render) => Ok(()),
-        never = copy_prefixes => never,
+        ((), never) = futures::future::join(recall, copy_prefixes) => never,
     }
 }
 
@@ -94,13 +98,15 @@ fn print(event: Event<'_>, now: i64) -> std::io::Result<()> {
     }
 }
 
-fn render_metrics(lag_ms: i64, failing: usize) -> String {
+fn render_metrics(lag_ms: Option<i64>, failing: usize) -> String {
     let gauge = |name: &str, help: &str, value: f64| {
         format!("# HELP {name} {help}\n# TYPE {name} gauge\n{name} {value}\n")
     };
     let lag = "Every write that was acknowledged longer ago than this is in the backups.";
     let failures = "Namespaces that keep failing to be backed up.";
-    gauge("freshet_backup_lag_seconds", lag, lag_ms as f64 / 1000.0)
+    lag_ms
+        .map(|it| gauge("freshet_backup_lag_seconds", lag, it as f64 / 1000.0))
+        .unwrap_or_default()
         + &gauge("freshet_backup_failing_namespaces", failures, failing as f64)
 }
 

@@ -4,11 +4,15 @@ use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 
 use anyhow::{Context, Result, bail, ensure};
-use freshet_backup::{Erased, Selection};
+use freshet_backup::{Erased, Selection, Verified};
 use freshet_model::Name;
+use futures::{StreamExt, stream};
 use indicatif::HumanBytes;
 
 use super::{Chosen, UNSETTLED, open_archive, showing, time_text, transfers};
+
+/// Each has a line for every namespace.
+const CONCURRENT_CATALOGS: usize = 8;
 
 /// The flags of `freshet backups`.
 #[derive(clap::Args)]
@@ -61,9 +65,12 @@ async fn list(location: &str, selection: &Selection, is_long: bool) -> Result<()
     ensure!(!times.is_empty(), "there is no backup at {location}");
     writeln!(stdout(), "{:24}  {:>10}  {:>11}  CLUSTER", "BACKUP", "NAMESPACES", "SIZE")?;
     let (mut unreadable, mut seen) = (0, BTreeSet::new());
-    for time in times {
-        let mut catalog = match archive.catalog(time).await {
-            Ok(catalog) => catalog,
+    let read = async |time| (time, archive.catalog_if_kept(time).await);
+    let mut catalogs = stream::iter(times).map(read).buffered(CONCURRENT_CATALOGS);
+    while let Some((time, catalog)) = catalogs.next().await {
+        let mut catalog = match catalog {
+            Ok(Some(catalog)) => catalog,
+            Ok(None) => continue,
             Err(error) => {
                 writeln!(stdout(), "{}  UNREADABLE: {error}", time_text(time))?;
                 unreadable += 1;
@@ -126,16 +133,12 @@ async fn erase(location: &str, selection: &Selection, holds_too: bool) -> Result
 /// Prints a line for each of the `names`, or for all. It is an error if any is damaged, or cannot be checked.
 pub async fn verify(location: &str, at: Option<i64>, names: Vec<Name>) -> Result<()> {
     let archive = open_archive(location)?;
-    let catalog = archive.catalog_at(at).await.with_context(|| format!("reading {location}"))?;
-    // The backup of a cluster that has no namespaces is sound, though there is nothing to restore.
-    let lines = if names.is_empty() {
-        Vec::from_iter(catalog.namespaces)
-    } else {
-        catalog.select(&Chosen { names, prefix: None }.into())?
-    };
-    let transfers = transfers(&archive.host, None);
-    let verifying = freshet_backup::verify(&archive, &transfers, &lines);
-    let results = showing("verifying", &transfers, verifying).await;
+    let (transfers, selection) =
+        (transfers(&archive.host, None), Chosen { names, prefix: None }.into());
+    let verifying = freshet_backup::verify_backup(&archive, &transfers, at, &selection);
+    let verified = showing("verifying", &transfers, verifying).await;
+    let Verified { backup, lines, results } =
+        verified.with_context(|| format!("reading {location}"))?;
     for ((name, line), result) in lines.iter().zip(&results) {
         let report = match result.as_deref() {
             Ok([]) => format!("sound ({})", HumanBytes(line.bytes)),
@@ -144,7 +147,7 @@ pub async fn verify(location: &str, at: Option<i64>, names: Vec<Name>) -> Result
         };
         writeln!(stdout(), "{name}: {report}")?;
     }
-    let (backup, all) = (time_text(catalog.time), lines.len());
+    let (backup, all) = (time_text(backup), lines.len());
     let unsound = results.iter().filter(|result| !matches!(result.as_deref(), Ok([]))).count();
     ensure!(unsound == 0, "in the backup {backup}, {unsound} of {all} namespaces are not sound");
     let remark = if all == 0 { ", but holds no namespaces" } else { "" };

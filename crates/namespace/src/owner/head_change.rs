@@ -23,7 +23,7 @@ use crate::owner::ending::Ending;
 use crate::owner::retention::keep_what_is_wanted;
 use crate::owner::tenure::Tenure;
 use crate::replica::{Superseded, Update};
-use crate::state::Documents;
+use crate::state::{Documents, TailEntry};
 
 /// The next head, and what goes with it.
 pub(crate) struct HeadChange {
@@ -79,7 +79,7 @@ pub(crate) async fn change_head(
 ) -> Result<(), Error> {
     keep_what_is_wanted(tenure, &saved.head, &mut head)?;
     outputs.into_iter().for_each(Output::keep);
-    let old = saved.head.clone();
+    let (old, is_publish) = (saved.head.clone(), matches!(update, Update::Publish(_)));
     tenure.swap_head(saved, head).await?;
 
     // Commits may have gone on during the swap. From here they wait, but queries do not.
@@ -91,6 +91,9 @@ pub(crate) async fn change_head(
         assert!(infos.eq(saved.head.segments()), "the replica follows the head");
     }
 
+    if is_publish && tenure.context.tracks_changes() && may_purge(&old, &entries, &saved.head) {
+        tenure.context.changes.note_rewrite(&tenure.name);
+    }
     tenure.feed.publish(&saved.head);
     collector.discard_replaced(&old, &saved.head, &entries);
     if matches!(documents, Documents::Damaged(_)) {
@@ -102,4 +105,13 @@ pub(crate) async fn change_head(
         tenure.charge_excess();
     }
     Ok(())
+}
+
+/// Whether the `new` head may lack a value that the `old` had, in its segments or in the `folded` entries. A backup
+/// that still has that must then be told.
+fn may_purge(old: &Head, folded: &[TailEntry], new: &Head) -> bool {
+    let rows = |head: &Head| head.segments().iter().map(|it| it.rows as usize).sum::<usize>();
+    let is_kept = old.segments().iter().zip(new.segments()).filter(|(a, b)| a.object == b.object);
+    is_kept.count() < old.segments().len()
+        || rows(new) < rows(old) + folded.iter().map(|it| it.upserts).sum::<usize>()
 }

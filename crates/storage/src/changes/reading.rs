@@ -1,56 +1,33 @@
-//! Reading the change notes.
+//! Reading the change notes from some time on, for a client's poll.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_bucket::{Bucket, Listed};
-use freshet_format::envelope;
+use freshet_bucket::Bucket;
 use freshet_model::{Error, Name};
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use super::{CLOCK_MARGIN_MS, COVER_MS, KEPT_MS, NOTE_SPAN_MS, Note, Unstored, key, parse_key};
-use crate::errors::unreachable;
-use crate::list::{PAGE_KEYS, Walk, pages};
-use crate::paths::{CHANGES, MARKERS, Marker};
+use super::{
+    CLOCK_MARGIN_MS, COVER_MS, KEPT_MS, NOTE_SPAN_MS, Unstored, Version, list_notes, marked,
+    read_notes, were_kept_by,
+};
 
 /// To read more notes would take about as long as to look at every namespace.
 const MAX_NOTES: usize = 2048;
-const CONCURRENT_READS: usize = 64;
-/// Every namespace that was written in the last day may have a reminder among them.
-const ALL_MARKERS: Walk = Walk { folder: MARKERS, width: 128, keeps_namespaces_whole: false };
-/// That listing is cut at every so many names, so that most parts take one page.
-const NAMES_PER_CUT: usize = PAGE_KEYS / 2;
-/// A node whose open note is older than this is not waited for.
-const PATIENCE_MS: i64 = 15_000;
 
-/// How a reader learns of the changes that are in no note yet.
-pub enum Witnesses {
-    /// It asked the nodes after the time `asked_at`, and these have answered.
-    Asked {
-        /// The bucket's time of day.
-        asked_at: i64,
-        /// One for each.
-        answers: Vec<Unstored>,
-    },
-    /// It has only the bucket, so its answer ends a few seconds ago.
-    None,
-}
-
-/// One finding. A later change of the same namespace gives another.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Change {
-    /// The namespace.
-    pub name: Name,
-    time: i64,
-    process: u64,
+/// What the nodes have said of the changes that are in no note yet.
+pub struct Witnesses {
+    /// The bucket's time of day before they were asked.
+    pub asked_at: i64,
+    /// One for each that has answered.
+    pub answers: Vec<Unstored>,
 }
 
 /// The answer of [`Reader::since`].
 #[derive(Debug)]
 pub struct Changed {
     /// `None` if any namespace may have changed.
-    pub changes: Option<BTreeSet<Change>>,
+    pub names: Option<BTreeSet<Name>>,
     /// It has every change that was acknowledged before this time, from which the next call may go on.
     pub until: i64,
 }
@@ -74,25 +51,15 @@ struct Silence {
 }
 
 impl Reader {
-    /// One that knows most of the `names` that there are, in order, and so is quick even at its first silence.
-    pub fn expecting<'a>(names: impl Iterator<Item = &'a Name>) -> Self {
-        let cuts = Mutex::new(names.step_by(NAMES_PER_CUT).skip(1).cloned().collect());
-        Self { cuts, ..Self::default() }
-    }
-
     /// The `wanted` namespaces that have changed at or after `time`, and perhaps some others.
     pub async fn since(
         &self,
         bucket: &Bucket,
         time: i64,
-        witnesses: Witnesses,
+        Witnesses { asked_at: began, answers }: Witnesses,
         wanted: Wanted<'_>,
     ) -> Result<Changed, Error> {
-        let (began, answers, is_patient) = match witnesses {
-            Witnesses::Asked { asked_at, answers } => (asked_at, answers, false),
-            Witnesses::None => (bucket.time_of_day(), Vec::new(), true),
-        };
-        let anything = Changed { changes: None, until: began - CLOCK_MARGIN_MS };
+        let anything = Changed { names: None, until: began - CLOCK_MARGIN_MS };
         // A time in the future may be from a clock that has since been put right.
         if !(began - KEPT_MS..=began + CLOCK_MARGIN_MS).contains(&time) {
             return Ok(anything);
@@ -106,15 +73,13 @@ impl Reader {
             Silence { until, marked: Some(marked) } => (marked, until),
             Silence { marked: None, .. } => (Arc::default(), i64::MIN),
         };
-        let (changes, last, read) = Default::default();
-        let mut reading = Reading { bucket, time, wanted, changes, last, read };
+        let (names, last, read) = Default::default();
+        let expected = answers.iter().filter_map(|it| it.stored.clone()).collect();
+        let mut reading = Reading { bucket, time, wanted, names, last, read, expected };
         if futures::try_join!(were_kept_by(bucket, time), reading.read_notes())? != (true, true) {
             return Ok(anything);
         }
-        let (awaited, silent): (Vec<_>, Vec<_>) = reading
-            .open_notes(&answers)
-            .partition(|through| is_patient && began - PATIENCE_MS < *through);
-        if let Some(until) = silent.into_iter().max().map(|through| through + COVER_MS) {
+        if let Some(until) = reading.silent(&answers).map(|it| it.through + COVER_MS).max() {
             self.note_silence(until);
             if accounted_until < until {
                 marked = self.list_markers(bucket).await?;
@@ -122,11 +87,11 @@ impl Reader {
                     return Ok(anything);
                 }
             }
-            reading.add(0, marked.iter().map(|name| (name.clone(), began.max(time))));
+            let hidden = Vec::from_iter(reading.silent(&answers).flat_map(|it| it.hidden.clone()));
+            reading.add(marked.iter().cloned().chain(hidden).map(|name| (name, time)));
         }
-        answers.into_iter().for_each(|Unstored { process, names }| reading.add(process, names));
-        let until = awaited.into_iter().fold(began, i64::min) - CLOCK_MARGIN_MS;
-        Ok(Changed { changes: Some(reading.changes), until })
+        answers.into_iter().for_each(|it| reading.add(it.names));
+        Ok(Changed { names: Some(reading.names), ..anything })
     }
 
     fn note_silence(&self, until: i64) {
@@ -136,24 +101,12 @@ impl Reader {
         }
     }
 
-    /// The namespaces that have one. A reminder shows no change.
     async fn list_markers(&self, bucket: &Bucket) -> Result<Arc<[Name]>, Error> {
         let (began, until) = (bucket.time_of_day(), self.silence.lock().until);
-        let (cuts, names, seen) =
-            (self.cuts.lock().clone(), Mutex::new(Vec::new()), Mutex::new(BTreeSet::new()));
-        let list = |after: Option<String>| async move {
-            bucket.list(MARKERS, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)
-        };
-        let add = |page: Vec<Listed>| {
-            let markers = page.iter().filter_map(|it| Marker::parse(&it.key));
-            names.lock().extend(markers.filter(|(_, it)| it.due.is_none()).map(|(name, _)| name));
-            let sample = page.iter().step_by(NAMES_PER_CUT);
-            seen.lock().extend(sample.filter_map(|it| ALL_MARKERS.name_of(&it.key)));
-            std::future::ready(Ok(()))
-        };
-        ALL_MARKERS.run_cut(&cuts, list, add).await?;
-        *self.cuts.lock() = seen.into_inner().into_iter().skip(1).collect();
-        let (names, mut known) = (Arc::<[Name]>::from(names.into_inner()), self.silence.lock());
+        let cuts = self.cuts.lock().clone();
+        let (names, cuts) = marked::list(bucket, &cuts).await?;
+        *self.cuts.lock() = cuts;
+        let (names, mut known) = (Arc::<[Name]>::from(names), self.silence.lock());
         if known.until == until && until + CLOCK_MARGIN_MS < began {
             known.marked = Some(names.clone());
         }
@@ -161,67 +114,64 @@ impl Reader {
     }
 }
 
-/// Whether nodes had begun to store notes by that `time`.
-async fn were_kept_by(bucket: &Bucket, time: i64) -> Result<bool, Error> {
-    /// Leaves room for a stranger's objects.
-    const FIRST_KEYS: usize = 16;
-    let listed = bucket.list(CHANGES, None, FIRST_KEYS).await.map_err(unreachable)?;
-    Ok(listed.iter().find_map(|it| parse_key(&it.key)).is_some_and(|first| first <= time))
-}
-
 struct Reading<'a> {
     bucket: &'a Bucket,
     time: i64,
     wanted: Wanted<'a>,
-    changes: BTreeSet<Change>,
-    /// For each process, how far its last note goes, and whether that is open.
-    last: BTreeMap<u64, (i64, bool)>,
+    names: BTreeSet<Name>,
+    last: BTreeMap<u64, Last>,
     /// The key of each note that has been read, with its process and how far it went.
     read: BTreeMap<String, (u64, i64)>,
+    /// The versions that are known to have been stored.
+    expected: Vec<Version>,
+}
+
+/// The last version of one process's notes.
+#[derive(Default)]
+struct Last {
+    through: i64,
+    is_open: bool,
+    hidden: Vec<Name>,
 }
 
 impl Reading<'_> {
-    fn add(&mut self, process: u64, names: impl IntoIterator<Item = (Name, i64)>) {
+    fn add(&mut self, names: impl IntoIterator<Item = (Name, i64)>) {
         let names = names.into_iter().filter(|(name, at)| *at >= self.time && (self.wanted)(name));
-        self.changes.extend(names.map(|(name, time)| Change { name, time, process }));
+        self.names.extend(names.map(|(name, _)| name));
     }
 
-    /// How far those go that may hide a change, of the processes that are not among the `answers`.
-    fn open_notes(&self, answers: &[Unstored]) -> impl Iterator<Item = i64> {
-        self.last.iter().filter_map(|(process, &(through, is_open))| {
-            let may_hide = is_open && self.time <= through + COVER_MS;
-            (may_hide && answers.iter().all(|it| it.process != *process)).then_some(through)
+    /// Those that may hide a change, of the processes that are not among the `answers`.
+    fn silent(&self, answers: &[Unstored]) -> impl Iterator<Item = &Last> {
+        self.last.iter().filter_map(|(process, last)| {
+            let may_hide = last.is_open && self.time <= last.through + COVER_MS;
+            (may_hide && answers.iter().all(|it| it.process != *process)).then_some(last)
         })
     }
 
     /// Whether the note was read after its process had begun another, and so can have gained nothing.
     fn is_final(&self, key: &str) -> bool {
-        self.read.get(key).is_some_and(|(process, through)| *through < self.last[process].0)
+        self.read.get(key).is_some_and(|(process, through)| *through < self.last[process].through)
     }
 
     /// False if there are too many, or one is lost or damaged.
     async fn read_notes(&mut self) -> Result<bool, Error> {
-        let (bucket, after) = (self.bucket, key(self.time - COVER_MS - NOTE_SPAN_MS - 1, 0));
-        let pages = pages(bucket, CHANGES, Some(after), None).take(MAX_NOTES / PAGE_KEYS + 1);
-        let listed = pages.try_concat().await?;
-        if listed.len() > MAX_NOTES {
+        let from = self.time - COVER_MS - NOTE_SPAN_MS - 1;
+        let Some(mut keys) = list_notes(self.bucket, from, MAX_NOTES).await? else {
             return Ok(false);
-        }
-        let keys = listed.into_iter().map(|it| it.key);
-        let keys = Vec::from_iter(keys.filter(|it| parse_key(it).is_some() && !self.is_final(it)));
-        let read = |key: String| async move {
-            bucket.get(&key).await.map(|it| (key, it)).map_err(unreachable)
         };
-        let mut objects = stream::iter(keys).map(read).buffered(CONCURRENT_READS);
-        while let Some((key, object)) = objects.try_next().await? {
-            let Some(Ok(note)) = object.map(|it| envelope::decode::<Note>(&it.body)) else {
-                return Ok(false);
-            };
+        keys.retain(|key| !self.is_final(key));
+        for (key, note) in read_notes(self.bucket, keys).await? {
+            let Some(note) = note else { return Ok(false) };
             let last = self.last.entry(note.process).or_default();
-            *last = (note.through, note.is_open).max(*last);
+            if last.through <= note.through {
+                *last = Last { through: note.through, is_open: note.is_open, hidden: note.hidden };
+            }
             self.read.insert(key, (note.process, note.through));
-            self.add(note.process, note.names);
+            self.expected.extend(note.previous);
+            self.add(note.names);
         }
-        Ok(true)
+        let is_read =
+            |it: &Version| self.read.get(&it.key).is_some_and(|read| read.1 >= it.through);
+        Ok(self.expected.iter().all(|it| it.through < self.time || is_read(it)))
     }
 }

@@ -123,6 +123,8 @@ pub struct Storage {
     /// What the next read of each key is told, in place of the truth.
     lies: Mutex<BTreeMap<String, Option<Bytes>>>,
     locked: Mutex<BTreeSet<String>>,
+    refused_prefix: Mutex<Option<&'static str>>,
+    hides_folders: Mutex<bool>,
     throttle: Mutex<Throttle>,
     rate_limit: Mutex<Option<(RateLimit, Turns)>>,
     /// How many requests that limit has refused.
@@ -183,6 +185,8 @@ impl Default for Storage {
             uploads: Mutex::default(),
             lies: Mutex::default(),
             locked: Mutex::default(),
+            refused_prefix: Mutex::default(),
+            hides_folders: Mutex::default(),
             throttle: Mutex::default(),
             rate_limit: Mutex::default(),
             excess_requests: AtomicUsize::new(0),
@@ -226,6 +230,16 @@ impl Storage {
             _ => {}
         }
         booked != Some(None)
+    }
+
+    /// From now on, every PUT under that prefix fails, and no other does.
+    pub fn refuse_writes_under(&self, prefix: Option<&'static str>) {
+        *self.refused_prefix.lock() = prefix;
+    }
+
+    /// From now on, the listing of all markers leaves out the folders that SeaweedFS does.
+    pub fn hide_folders(&self) {
+        *self.hides_folders.lock() = true;
     }
 
     /// From now on, a request to delete any of `keys` fails as a whole, and no other does.
@@ -540,6 +554,9 @@ impl Store for Connection {
             if !world.storage.throttle.lock().admits(&key, world.now()) {
                 return Err(StoreError::Throttled("429".into()));
             }
+            if world.storage.refused_prefix.lock().is_some_and(|it| key.starts_with(it)) {
+                return Err(failed("503"));
+            }
             world.storage.customer_keys.check(&encryption)?;
             let namespace = key.strip_prefix(paths::HEADS);
             let named = namespace.and_then(|it| world.storage.try_named_segments(it));
@@ -612,6 +629,10 @@ impl Store for Connection {
     ) -> Result<Vec<Listed>, StoreError> {
         let list =
             async { self.world.storage.objects_for(self.address).list(prefix, after, limit).await };
-        self.round_trip(self.send(Verb::List, prefix, &[]), list).await
+        let mut listed = self.round_trip(self.send(Verb::List, prefix, &[]), list).await?;
+        if prefix == paths::MARKERS && *self.world.storage.hides_folders.lock() {
+            listed.retain(|it| !freshet_bucket::may_be_hidden(&it.key));
+        }
+        Ok(listed)
     }
 }

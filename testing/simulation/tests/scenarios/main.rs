@@ -29,6 +29,7 @@ mod failing_versions;
 mod fencing;
 mod first_requests;
 mod followers;
+mod following;
 mod health;
 mod held_bodies;
 mod hot_sets;

@@ -27,14 +27,14 @@ async fn new_rows(client: &Client, name: &str, cursor: &Value) -> (Vec<u64>, Val
     (ids.collect(), reply["performance"]["last_included_write_at"].clone())
 }
 
-async fn changed(client: &Client, since: &str, more: &str) -> (Vec<String>, Value) {
+pub(super) async fn changed(client: &Client, since: &str, more: &str) -> (Vec<String>, Value) {
     let path = format!("/v1/namespaces?changed_since={since}{more}");
     let reply = client.manage("GET", path, Value::Null).await;
     let names = reply["namespaces"].as_array().unwrap().iter();
     (names.map(|it| it["id"].as_str().unwrap().into()).collect(), reply.clone())
 }
 
-fn now(client: &Client) -> String {
+pub(super) fn now(client: &Client) -> String {
     format_datetime(world::WALL_TIME_AT_START_MS + client.fleet.world.now().as_millis() as i64)
         .to_string()
 }
@@ -209,7 +209,7 @@ fn a_change_is_listed_before_and_after_a_sweep_though_its_owner_died_with_the_na
     });
 }
 
-fn archive_on(client: &Client, node: usize) -> (Archive, Bucket, Transfers) {
+pub(super) fn archive_on(client: &Client, node: usize) -> (Archive, Bucket, Transfers) {
     let host = client.fleet.computer(node).unwrap().host();
     let (source, transfers) =
         (client.fleet.world.bucket(node, &host), Transfers::new(host.clone(), 4 << 20));
@@ -347,7 +347,7 @@ fn no_poll_is_answered_before_rows_get_stamps_and_older_rows_then_have_none() {
 }
 
 /// Checks that the latest backup is whole, and has `NAME` as it is now.
-async fn check_latest(
+pub(super) async fn check_latest(
     client: &Client,
     other: usize,
     (archive, _, transfers): (Archive, Bucket, Transfers),

@@ -230,7 +230,7 @@ impl Fence {
         let roster = context.persist(|| async {
             context.cluster.raise_floor(self.first_roster).await.map_err(unreachable)
         });
-        let noted = context.await_change_note();
+        let noted = context.await_change_note(self.replica.name());
         let ((), is_same_store, (), ()) = futures::try_join!(floor, store, roster, noted)?;
         if !is_same_store {
             return Err(self.distrust_store());

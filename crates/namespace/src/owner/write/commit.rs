@@ -100,7 +100,7 @@ pub(super) async fn run(
             let lagging_head = Box::pin(apply(tenure, collector, append.await?)).await?;
             if commit.is_change {
                 tenure.context.note_change(&tenure.name);
-                tenure.context.await_change_note().await?;
+                tenure.context.await_change_note(&tenure.name).await?;
             }
             Ok::<_, Error>(lagging_head)
         };
