@@ -4,27 +4,39 @@ use std::time::Duration;
 
 use freshet_scripted::{Fate, Scripted, ms, take};
 
+use futures::FutureExt;
+
 use super::*;
 use crate::list::list_all;
 use crate::position::Epoch;
 use crate::retention::marker::{put_marker, put_reminder};
 
-fn name(text: &str) -> Name {
+pub(super) fn name(text: &str) -> Name {
     Name::new(text).unwrap()
 }
 
 /// `None` if it is any.
-async fn changed(bucket: &Bucket, time: i64, witnesses: Witnesses) -> (Option<String>, i64) {
-    let Changed { changes, until } =
+pub(super) async fn changed(
+    bucket: &Bucket,
+    time: i64,
+    witnesses: Witnesses,
+) -> (Option<String>, i64) {
+    let Changed { names, until } =
         Reader::default().since(bucket, time, witnesses, &|_| true).await.unwrap();
-    let mut names = changes.map(|all| Vec::from_iter(all.iter().map(|it| it.name.to_string())));
-    names.iter_mut().for_each(Vec::dedup);
-    (names.map(|it| it.join(" ")), until)
+    (names.map(|it| joined(&it)), until)
 }
 
-async fn change(log: &ChangeLog, text: &str) {
+fn joined(names: &std::collections::BTreeSet<Name>) -> String {
+    Vec::from_iter(names.iter().map(Name::as_str)).join(" ")
+}
+
+pub(super) fn unanswered(bucket: &Bucket) -> Witnesses {
+    Witnesses { asked_at: bucket.time_of_day(), answers: Vec::new() }
+}
+
+pub(super) async fn change(log: &ChangeLog, text: &str) {
     log.note(&name(text));
-    futures::future::OptionFuture::from(log.await_cover()).await;
+    futures::future::OptionFuture::from(log.await_cover(&name(text))).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -47,30 +59,32 @@ async fn a_reader_finds_what_is_not_stored_by_asking_or_else_stops_short_of_it()
     let log = ChangeLog::new(store.host.clone(), bucket.clone(), 1);
     change(&log, "old").await;
     store.host.sleep(ms(100_000)).await;
+    let cursor = Cursor::new(bucket.time_of_day() - CLOCK_MARGIN_MS, [].iter());
+    let (_, cursor) = cursor.step(&store.host, &bucket).await.unwrap();
     let start = bucket.time_of_day();
     change(&log, "first").await;
     store.host.sleep(ms(1_000)).await;
     change(&log, "second").await;
 
-    let asked = Witnesses::Asked { asked_at: bucket.time_of_day(), answers: vec![log.unstored()] };
+    let asked = Witnesses { asked_at: bucket.time_of_day(), answers: vec![log.unstored()] };
     assert_eq!(changed(&bucket, start, asked).await.0.unwrap(), "first second");
-    let (names, until) = changed(&bucket, start, Witnesses::None).await;
-    assert_eq!((names.unwrap(), until), ("first".into(), start - CLOCK_MARGIN_MS));
+    let (found, cursor) = cursor.step(&store.host, &bucket).await.unwrap();
+    assert_eq!((joined(&found.changed), cursor.until()), ("first".into(), start - CLOCK_MARGIN_MS));
     store.host.sleep(ms(10_000)).await;
-    assert_eq!(changed(&bucket, until, Witnesses::None).await.0.unwrap(), "first second");
+    assert_eq!(joined(&cursor.step(&store.host, &bucket).await.unwrap().0.changed), "second");
 }
 
 #[tokio::test(start_paused = true)]
 async fn markers_stand_in_for_a_silent_node_for_as_long_as_its_note_covers() {
     let (store, bucket) = Scripted::new();
     let start = bucket.time_of_day();
-    let note = Note { process: 1, through: start, is_open: true, names: Vec::new() };
+    let note = Note { process: 1, through: start, is_open: true, ..Note::default() };
     store.plant(&key(start, 1), note.encode()).await;
     let id = put_marker(&store.host, &bucket, &name("marked"), Epoch(1)).await.unwrap();
     put_reminder(&bucket, &name("resting"), id, 0).await.unwrap();
     store.host.sleep(ms(60_000)).await;
-    assert_eq!(changed(&bucket, start + COVER_MS, Witnesses::None).await.0.unwrap(), "marked");
-    assert_eq!(changed(&bucket, start + COVER_MS + 1, Witnesses::None).await.0.unwrap(), "");
+    assert_eq!(changed(&bucket, start + COVER_MS, unanswered(&bucket)).await.0.unwrap(), "marked");
+    assert_eq!(changed(&bucket, start + COVER_MS + 1, unanswered(&bucket)).await.0.unwrap(), "");
 }
 
 #[tokio::test(start_paused = true)]
@@ -88,7 +102,7 @@ async fn nothing_is_acknowledged_beyond_the_cover_of_the_last_stored_note() {
 #[tokio::test(start_paused = true)]
 async fn any_namespace_may_have_changed_where_the_notes_cannot_tell() {
     let (store, bucket) = Scripted::new();
-    let is_any = async |time| changed(&bucket, time, Witnesses::None).await.0.is_none();
+    let is_any = async |time| changed(&bucket, time, unanswered(&bucket)).await.0.is_none();
     assert!(is_any(bucket.time_of_day()).await, "there is no note");
     let start = bucket.time_of_day();
     for _ in 0..3 {
@@ -114,23 +128,20 @@ async fn a_lost_node_does_not_make_a_poll_list_the_reminders_one_page_after_anot
         store.plant(&reminder.key(&name(&format!("n{number}"))), "").await;
     }
     let start = bucket.time_of_day();
-    let note = Note { process: 1, through: start, is_open: true, names: Vec::new() };
+    let note = Note { process: 1, through: start, is_open: true, ..Note::default() };
     store.plant(&key(start, 1), note.encode()).await;
     store.host.sleep(ms(20_000)).await;
     store.weather(|_| Fate::Takes(ms(1_000)));
-    let ((names, _), took) = store.timed(changed(&bucket, start, Witnesses::None)).await;
+    let ((names, _), took) = store.timed(changed(&bucket, start, unanswered(&bucket))).await;
     assert_eq!(names.unwrap(), "n7");
     assert!(took <= ms(20_000), "{took:?} of simulated round trips");
 }
 
 /// The names that a poll finds, and how many requests it made one after another.
 async fn poll(store: &Scripted, bucket: &Bucket, reader: &Reader, time: i64) -> (String, u64) {
-    let asked = Witnesses::Asked { asked_at: bucket.time_of_day(), answers: Vec::new() };
+    let asked = Witnesses { asked_at: bucket.time_of_day(), answers: Vec::new() };
     let (changed, took) = store.timed(reader.since(bucket, time, asked, &|_| true)).await;
-    let mut names =
-        Vec::from_iter(changed.unwrap().changes.unwrap().iter().map(|it| it.name.to_string()));
-    names.dedup();
-    (names.join(" "), took.as_millis() as u64 / 100)
+    (joined(&changed.unwrap().names.unwrap()), took.as_millis() as u64 / 100)
 }
 
 #[tokio::test(start_paused = true)]
@@ -140,7 +151,7 @@ async fn only_the_first_poll_after_a_loss_reads_notes_again_and_markers_are_list
     store.host.sleep(ms(1_000)).await;
     let start = bucket.time_of_day();
     let lose = async |process, through, text: &str| {
-        let note = Note { process, through, is_open: true, names: Vec::new() };
+        let note = Note { process, through, is_open: true, ..Note::default() };
         store.plant(&key(through, process), note.encode()).await;
         put_marker(&store.host, &bucket, &name(text), Epoch(1)).await.unwrap();
     };
@@ -180,12 +191,15 @@ async fn a_reader_that_knows_the_names_or_has_listed_them_lists_all_the_markers_
     }
     store.host.sleep(ms(1_000)).await;
     let start = bucket.time_of_day();
-    let note = Note { process: 1, through: start, is_open: true, names: Vec::new() };
+    let note = Note { process: 1, through: start, is_open: true, ..Note::default() };
     store.plant(&key(start, 1), note.encode()).await;
     store.weather(|_| Fate::Takes(ms(100)));
-    let (learning, told) = (Reader::default(), Reader::expecting(names.iter()));
+    let (learning, told) = (Reader::default(), Cursor::new(start, names.iter()));
     let (marked, trips) = poll(&store, &bucket, &learning, start).await;
     assert!(marked.split(' ').count() == 299 && trips > 8, "{trips}");
     assert_eq!(poll(&store, &bucket, &learning, start).await, (marked.clone(), 3));
-    assert_eq!(poll(&store, &bucket, &told, start).await, (marked, 5));
+    let ((_, told), first) = store.timed(told.step(&store.host, &bucket).map(Result::unwrap)).await;
+    store.host.sleep(ms(15_000)).await;
+    let (second, took) = store.timed(told.step(&store.host, &bucket)).await;
+    assert_eq!((joined(&second.unwrap().0.changed), (first + took).as_millis() / 100), (marked, 5));
 }
