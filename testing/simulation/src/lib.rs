@@ -12,6 +12,7 @@ pub mod client;
 mod embedding;
 mod faults;
 pub mod fleet;
+mod following;
 mod history;
 mod plan;
 pub mod planted;
@@ -27,8 +28,8 @@ pub mod world;
 pub use aftermath::{dead_cache_files, purge_deadline};
 pub use plan::Plan;
 pub use seeds::{
-    FIRST_SEED_ACROSS, FIRST_SEED_WITH_BACKUPS, FIRST_SPREADING, Failure, LONG_FAULTS_PERIOD,
-    SPREADING_PERIOD, Summary, run_seed, run_seeds,
+    FIRST_SEED_ACROSS, FIRST_SEED_FOLLOWED, FIRST_SEED_WITH_BACKUPS, FIRST_SPREADING, Failure,
+    LONG_FAULTS_PERIOD, SPREADING_PERIOD, Summary, run_seed, run_seeds,
 };
 pub use tally::{Counters, Tally, unreached_marks};
 pub use wire::{BALLAST_ID, NOISY_BALLAST_ID, noise};

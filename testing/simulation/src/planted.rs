@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use freshet_host::planting;
 use parking_lot::Mutex;
 
-use crate::{FIRST_SEED_WITH_BACKUPS, Failure, run_seeds};
+use crate::{FIRST_SEED_FOLLOWED, FIRST_SEED_WITH_BACKUPS, Failure, run_seeds};
 
 /// Each bug's name, and what it does.
 static BUGS: LazyLock<BTreeMap<String, String>> = LazyLock::new(|| {
@@ -38,8 +38,12 @@ pub fn find(name: &str) -> Result<&'static str, &'static str> {
 
 /// As many as `seeds`, of the kind that can catch `bug`.
 fn seeds_for(bug: &str, seeds: &Range<u64>) -> Range<u64> {
-    let needs_backups = bug.starts_with("backup-") && seeds.start < FIRST_SEED_WITH_BACKUPS;
-    let offset = if needs_backups { FIRST_SEED_WITH_BACKUPS } else { 0 };
+    let first = match bug.split('-').next() {
+        Some("backup") => FIRST_SEED_WITH_BACKUPS,
+        Some("cursor") => FIRST_SEED_FOLLOWED,
+        _ => 0,
+    };
+    let offset = if seeds.start < first { first } else { 0 };
     seeds.start + offset..seeds.end + offset
 }
 

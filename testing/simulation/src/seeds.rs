@@ -13,7 +13,7 @@ use crate::plan::spread;
 use crate::tally::{Counters, Tally};
 use crate::workload::{Action, Workload};
 use crate::world::{self, Weather};
-use crate::{Plan, aftermath, embedding, faults, upgrade};
+use crate::{Plan, aftermath, embedding, faults, following, upgrade};
 
 /// Deep futures are built on the stack before they are boxed.
 const STACK_BYTES: usize = 16 << 20;
@@ -28,6 +28,8 @@ const FIRST_SEED_WITH_STEWARDS: u64 = 10u64.pow(19);
 const STEWARDS: usize = 3;
 /// They go on for this long after the faults, since one revocation can outlast those.
 const STEWARDS_OVERTIME: Duration = Duration::from_secs(30);
+/// From this seed up to those with backups, a run is only about a backup that follows a quiet cluster.
+pub const FIRST_SEED_FOLLOWED: u64 = 8 * 10u64.pow(18);
 /// From this seed on, an operator also takes backups and restores from them.
 pub const FIRST_SEED_WITH_BACKUPS: u64 = 9 * 10u64.pow(18);
 /// One seed in so many has takeovers that keep failing. It is none of those, which take long enough.
@@ -91,6 +93,10 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     let counters = Counters::default();
     let _recording = metrics::set_default_local_recorder(&counters);
     let outcome = world::run(seed, async |world| {
+        if (FIRST_SEED_FOLLOWED..FIRST_SEED_WITH_BACKUPS).contains(&seed) {
+            Box::pin(following::run(&world)).await;
+            return Summary { digest: world.digest(), tally: counters.tally() };
+        }
         let plan =
             Plan { has_queries_across: seed >= FIRST_SEED_ACROSS, ..Plan::draw(&world.dice) };
         let is_spread = seed % SPREADING_PERIOD == FIRST_SPREADING;

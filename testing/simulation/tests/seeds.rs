@@ -32,6 +32,20 @@ fn backups_under_faults_restore_states_that_the_history_allows() {
 }
 
 #[test]
+fn a_following_backup_has_all_that_it_vouches_for() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let runs = run_seeds((freshet_simulation::FIRST_SEED_FOLLOWED..).take(16), threads);
+    let tallies = Vec::from_iter(runs.map(|it| it.unwrap().tally));
+    for what in [
+        "restores from a following backup",
+        "change notes lost",
+        "nodes killed beside a following backup",
+    ] {
+        assert!(tallies.iter().filter_map(|it| it.get(what)).sum::<u64>() > 16, "{what}");
+    }
+}
+
+#[test]
 fn loads_under_faults_lose_no_write_and_leave_nothing() {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let runs = run_seeds((1_000_004..).step_by(7).take(24), threads);
