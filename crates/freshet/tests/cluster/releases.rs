@@ -245,7 +245,7 @@ async fn serve_bucket(folder: &Path, recorded: &Value) {
         recorded["namespaces"]["acme-cases"]["rows"]
     );
 
-    tool(&cluster, "features --enable format-8").await.ok();
+    tool(&cluster, "features --enable format-9").await.ok();
     cluster.indexer(0).start().await.unwrap();
     for name in NAMES {
         Table::new(name, 8).until_indexed(&client).await;
@@ -292,5 +292,5 @@ async fn the_bucket_and_the_backups_of_this_build_open_whole() {
 async fn the_bucket_and_the_backups_of_every_release_open_whole() {
     let releases = std::fs::read_dir(FOLDER).unwrap().map(|it| it.unwrap().path());
     let opened = releases.map(async |folder| open_whole(&folder).await);
-    assert!(futures::future::join_all(opened).await.len() >= 2);
+    assert!(futures::future::join_all(opened).await.len() >= 3);
 }

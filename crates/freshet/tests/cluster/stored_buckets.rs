@@ -174,7 +174,7 @@ async fn serve_whole(objects: Objects) {
 
     let listed = tool(&cluster, "features").await.ok().stdout;
     assert!(listed.contains("format-7: on"), "{listed}");
-    tool(&cluster, "features --enable format-8").await.ok();
+    tool(&cluster, "features --enable format-9").await.ok();
     cluster.indexer(0).start().await.unwrap();
     Table::new("cases", 24).until_indexed(&client).await;
     check(&client, has_wide).await;

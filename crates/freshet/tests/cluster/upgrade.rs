@@ -15,7 +15,7 @@ use crate::tool::{tool, tool_of_build};
 use crate::verify::keys;
 
 /// What the older build lacks.
-const NEWEST: &str = freshet_storage::features::FORMAT_8.name;
+const NEWEST: &str = freshet_storage::features::FORMAT_9.name;
 const NODES: usize = 3;
 const TENANTS: usize = 9;
 const IDS: u64 = 200;
@@ -44,6 +44,8 @@ struct Load {
     balancer: Balancer,
     /// How many writes each tenant has made and read back.
     rounds: [Cell<u64>; TENANTS],
+    /// Whether writes bring a new `datetime`, which the newest format keeps to the nanosecond.
+    has_times: Cell<bool>,
     is_over: Cell<bool>,
 }
 
@@ -55,7 +57,7 @@ fn text(id: u64, version: u64) -> String {
 fn batch_with_text(table: &Table, ids: impl Iterator<Item = u64>, version: u64) -> Value {
     let mut batch = table.batch(ids, version);
     if table.name.ends_with(['0', '3', '6']) {
-        // The newest format logs these in 16 bits, which hold the table's numbers exactly.
+        // These are logged in 16 bits, which hold the table's numbers exactly.
         batch["schema"] = json!({"vector": {"type": "[8]f16", "ann": true}});
     }
     for row in batch["upsert_rows"].as_array_mut().unwrap() {
@@ -89,6 +91,10 @@ impl Load {
             let mut batch = batch_with_text(&table, ids.clone(), version);
             let deleted = (version * 13 + IDS / 2) % IDS;
             batch["deletes"] = json!([deleted]);
+            if self.has_times.get() {
+                batch["schema"]["filed"] = json!("datetime");
+                batch["upsert_rows"][0]["filed"] = json!("2026-03-01T10:00:00.123456789Z");
+            }
             self.balancer.send(&table.name, &batch).await;
             table.expect(ids.clone(), version);
             table.rows.remove(&deleted);
@@ -169,6 +175,7 @@ async fn upgrade(cluster: &Cluster, load: &Load, older: &str) {
 
     load.roll(cluster, &[NODES, 2, 1, 0], BINARY).await;
     assert!(tool(cluster, enable).await.ok().stdout.contains(&format!("{NEWEST}: on")));
+    load.has_times.set(true);
     let is_written = async || !objects_of_newest_format(cluster).await.is_empty();
     until_true("an object has the newest format", is_written).await;
 
@@ -190,12 +197,13 @@ async fn a_cluster_is_upgraded_rolled_back_and_upgraded_again_without_a_failed_r
     let cluster = Cluster::start_build(&older, None, NODES, &[]).await;
     let nodes = cluster.clients().into_iter().map(RwLock::new).collect();
     let balancer = Balancer { nodes, turn: Cell::new(0) };
-    let load = Load { balancer, rounds: Default::default(), is_over: Cell::new(false) };
+    let (rounds, has_times, is_over) = Default::default();
+    let load = Load { balancer, rounds, has_times, is_over };
     let tenants = join_all((0..TENANTS).map(|number| load.tenant(number)));
     let (tables, ()) = tokio::join!(tenants, upgrade(&cluster, &load, &older));
     println!("{} writes were read back", load.rounds.iter().map(Cell::get).sum::<u64>());
 
-    // Every write now records its time, so the older build reads only the restored namespace.
+    // Every tenant now has such a time, so the older build reads only the restored namespace.
     let summary = format!("0 damaged and {TENANTS} not");
     let unread = tool_of_build(&older, &cluster, "verify", "").await.failed(&summary);
     assert!(unread.stdout.contains("restored: sound"), "{unread:?}");
