@@ -224,6 +224,9 @@ pub enum Metric {
 }
 
 impl Metric {
+    /// The stand-in, and what a multi-vector or an embedding gets if none is given. Most models are trained for it.
+    pub(crate) const DEFAULT: Self = Self::Cosine;
+
     /// Its name in the API.
     pub fn name(self) -> &'static str {
         match self {

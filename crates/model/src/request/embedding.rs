@@ -11,9 +11,9 @@ use freshet_governor::hold;
 
 use super::limits::MAX_EMBEDDED_TEXTS;
 use super::table::{Column, vector_from_literal};
-use super::{Brought, Literal, Table, excerpt};
+use super::{Literal, Table, excerpt};
 use crate::{
-    AttributeId, Batch, Error, MadeOf, Patch, Scalar, Schema, Value, Vector, VectorAttribute,
+    AttributeId, Batch, Error, Id, MadeOf, Patch, Scalar, Schema, Value, Vector, VectorAttribute,
     VectorId, Wanted, embeddings_of, refuse,
 };
 
@@ -69,8 +69,12 @@ impl Supplied {
     }
 
     /// Gives `batch` the embedded vectors that its rows did not bring. Those came from the `tables` of
-    /// upserts, of patches and of the patch by filter.
-    pub(super) fn fill(&self, batch: &mut Batch, tables: [Option<&Table>; 3]) -> Result<(), Error> {
+    /// upserts, of patches and of the patch by filter. It returns those that they did bring.
+    pub(super) fn fill(
+        &self,
+        batch: &mut Batch,
+        tables: [Option<&Table>; 3],
+    ) -> Result<BTreeSet<(Id, VectorId)>, Error> {
         let Batch { schema, upserts, patches, patch_by_filter, .. } = batch;
         let (mut wanted, mut brought) = (Vec::new(), BTreeSet::new());
         for (id, vector) in schema.live_vectors() {
@@ -100,11 +104,7 @@ impl Supplied {
             }
             wanted.extend(want(vector, filler.missing)?);
         }
-        if !wanted.is_empty() {
-            return Err(Error::Unembedded(wanted.into()));
-        }
-        batch.brought = Brought::new(brought, self);
-        Ok(())
+        if wanted.is_empty() { Ok(brought) } else { Err(Error::Unembedded(wanted.into())) }
     }
 }
 

@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use super::limits::MAX_EMBEDDED_VECTORS;
-use super::settling::DEFAULT_METRIC;
 use super::{Declaration, DeclaredType, EmbedDeclaration, Operations, Supplied, excerpt};
-use crate::{Embedding, Error, Precision, ScalarType, Schema, ValueType, VectorAttribute, refuse};
+use crate::{
+    Embedding, Error, Metric, Precision, ScalarType, Schema, ValueType, VectorAttribute, refuse,
+};
 
 const DEFAULT_PRECISION: Precision = Precision::F16;
 const STRING: ValueType = ValueType { element: ScalarType::String, array: false };
@@ -141,7 +142,7 @@ impl Declaring<'_> {
     fn add_vector(&self, schema: &mut Arc<Schema>, name: &str, length: u32) -> Result<(), Error> {
         let precision = self.embed.precision.unwrap_or(DEFAULT_PRECISION);
         let given = schema.metric_for_new(None);
-        let metric = Some(given.unwrap_or(DEFAULT_METRIC));
+        let metric = Some(given.unwrap_or(Metric::DEFAULT));
         let declaration = Declaration {
             name: name.into(),
             declared_type: Some(DeclaredType::Vector(length, precision)),

@@ -9,13 +9,12 @@ use serde::de::{self, Deserializer, MapAccess, Visitor};
 
 use super::limits::{MAX_BYTES_VALUE, MAX_SPARSE_ENTRIES, MAX_SPARSE_KEY_BYTES};
 use super::new_attribute::add_attribute;
-use super::settling::DEFAULT_METRIC;
 use super::vector::check_dimensions;
 use super::{Declaration, DeclaredType, Literal, excerpt, vector_from_numbers};
 use crate::packing::{END_OF_KEY, sparse_entry};
 use crate::{
-    Attribute, Error, MultiQuery, MultiVectors, Packing, Scalar, Schema, SparseQuery, Value,
-    Vector, VectorAttribute, refuse,
+    Attribute, Error, Metric, MultiQuery, MultiVectors, Packing, Scalar, Schema, SparseQuery,
+    Value, Vector, VectorAttribute, refuse,
 };
 
 /// What an entry takes beside its key: its place in the array, and its string's allocation.
@@ -183,7 +182,7 @@ pub(super) fn declare_packed(
         Some(DeclaredType::Sparse) if is_new => Some(Packing::Sparse),
         Some(DeclaredType::Multi(dimensions, precision)) if is_new => {
             check_dimensions(name, dimensions as usize)?;
-            let metric = schema.metric_for_new(declaration.metric).unwrap_or(DEFAULT_METRIC);
+            let metric = schema.metric_for_new(declaration.metric).unwrap_or(Metric::DEFAULT);
             Some(Packing::Multi(MultiVectors { dimensions, precision, metric }))
         }
         _ => None,

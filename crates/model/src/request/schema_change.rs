@@ -9,11 +9,13 @@ use super::embedding::own_cells;
 use super::limits::{MAX_VECTORS, MAX_VECTORS_EVER, MAX_VECTORS_OF_ONE_NAME};
 use super::new_attribute::add_attribute;
 use super::packed::declare_packed;
-use super::settling::{DEFAULT_METRIC, give_metric};
+use super::settling::give_metric;
 use super::table::{Column, vector_from_literal};
 use super::{Declaration, DeclaredType, Literal, Operations, VECTOR, unsupported};
 use crate::text::TextOptions;
-use crate::{Attribute, Error, Precision, ScalarType, Schema, ValueType, VectorAttribute, refuse};
+use crate::{
+    Attribute, Error, Metric, Precision, ScalarType, Schema, ValueType, VectorAttribute, refuse,
+};
 
 const STRINGS: ValueType = ValueType { element: ScalarType::String, array: true };
 
@@ -187,7 +189,7 @@ impl Operations {
             _ => refuse!("new attribute `{name}` needs a `type` in `schema`"),
         };
         let given = schema.metric_for_new(declaration.metric);
-        let Some(metric) = given.or(schema.unsettled.then_some(DEFAULT_METRIC)) else {
+        let Some(metric) = given.or(schema.unsettled.then_some(Metric::DEFAULT)) else {
             refuse!("the first write with vectors needs `distance_metric`");
         };
         let vector = VectorAttribute::new(name, dimensions, precision, metric);

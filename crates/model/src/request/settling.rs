@@ -12,9 +12,6 @@ use crate::{
     Error, Id, Metric, Packing, ScalarType, Schema, Vector, VectorAttribute, VectorId, refuse,
 };
 
-/// The stand-in, and what a multi-vector or an embedding gets if none is given. Nearly all models are trained for it.
-pub(super) const DEFAULT_METRIC: Metric = Metric::Cosine;
-
 impl Operations {
     /// The schema that a missing namespace starts from.
     pub(super) fn blank_schema(&self) -> Schema {
@@ -58,7 +55,7 @@ impl Operations {
             if schema.vectors.len() == MAX_VECTORS {
                 refuse!("cannot add `{name}`: a namespace may have at most {MAX_VECTORS} vectors");
             }
-            let metric = schema.given_metric.unwrap_or(DEFAULT_METRIC);
+            let metric = schema.given_metric.unwrap_or(Metric::DEFAULT);
             // `vector` comes first and the others follow by name, since the order of a JSON object's
             // keys means nothing.
             let place = schema.vectors.partition_point(|it| {

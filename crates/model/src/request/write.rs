@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use super::binder::{Binder, Purpose};
+use super::brought::Brought;
 use super::deriving::{add_paths_to, guards_of_widening};
 use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS, MAX_SHORT_ID_BYTES};
 use super::packed::to_packed;
@@ -189,7 +190,8 @@ impl WriteRequest {
         operations.bind_filters(&mut batch)?;
         batch.guards.extend(guards_of_widening(&batch.schema, before.attributes.len()));
         // Last, so that no model is called for a write that is refused anyway.
-        self.1.fill(&mut batch, operations.row_tables())?;
+        let brought = self.1.fill(&mut batch, operations.row_tables())?;
+        batch.brought = Brought::new(brought, &self.1);
         Ok(Some(batch))
     }
 
@@ -288,7 +290,7 @@ impl Operations {
             upsert_condition: None,
             patch_condition: None,
             delete_condition: None,
-            brought: Default::default(),
+            brought: Brought::default(),
             return_affected_ids: self.return_affected_ids,
         })
     }

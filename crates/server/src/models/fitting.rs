@@ -5,8 +5,10 @@
 //! passing failure must never change a vector.
 
 use freshet_model::{Error, refuse};
+use futures::future::BoxFuture;
 
-use super::{Caller, Model, SAMPLE, wire};
+/// Embedded to learn how long a model's vectors are, and whether it answers at all.
+pub(super) const SAMPLE: &str = "sample";
 
 /// No model reads fewer tokens than this, and a token has a byte at least.
 const SURELY_SHORT_BYTES: usize = 128;
@@ -30,12 +32,13 @@ impl From<Error> for Fault {
     }
 }
 
+/// Gives a result for each text, and the tokens of them all.
+type Call<'a, T> = BoxFuture<'a, Result<(Vec<T>, u64), Fault>>;
+
 /// The calls of one request to one model.
 pub(super) struct Calls<'a, T> {
-    pub model: &'a Model,
-    pub caller: Caller<'a>,
-    pub body: &'a (dyn Fn(&[&str]) -> Vec<u8> + Sync),
-    pub read: wire::Reader<T>,
+    pub model: &'a str,
+    pub call: &'a (dyn Fn(&[&str]) -> Call<'a, T> + Sync),
 }
 
 impl<T: Send + 'static> Calls<'_, T> {
@@ -50,7 +53,7 @@ impl<T: Send + 'static> Calls<'_, T> {
                     tokens = tokens.saturating_add(counted);
                 }
                 (Err(Fault::TooLong), [text]) if text.len() <= SURELY_SHORT_BYTES => {
-                    refuse!("the model `{}` finds its input too long", self.model.name)
+                    refuse!("the model `{}` finds its input too long", self.model)
                 }
                 (Err(Fault::TooLong), [text]) => {
                     parts.push(vec![&text[..text.floor_char_boundary(text.len() / 4 * 3)]]);
@@ -68,22 +71,18 @@ impl<T: Send + 'static> Calls<'_, T> {
     async fn call_or_blame(&self, texts: &[&str]) -> Result<(Vec<T>, u64), Fault> {
         let is_long = texts.iter().any(|it| it.len() > MAYBE_LONG_BYTES);
         for confirmed in 0..=CONFIRMATIONS {
-            let error = match self.call(texts).await {
+            let error = match (self.call)(texts).await {
                 Err(Fault::Unexplained(error)) if is_long => error,
                 ending => return ending,
             };
-            if confirmed < CONFIRMATIONS && self.call(&[SAMPLE]).await.is_err() {
+            if confirmed < CONFIRMATIONS && (self.call)(&[SAMPLE]).await.is_err() {
                 return Err(error.into());
             }
         }
         Err(Fault::Other(Error::Invalid(format!(
             "the model `{}` answers a short text, but fails on these (HTTP 500): send shorter ones, \
              or have the operator lower its `max_text_bytes` or `max_batch`",
-            self.model.name
+            self.model
         ))))
-    }
-
-    async fn call(&self, texts: &[&str]) -> Result<(Vec<T>, u64), Fault> {
-        self.model.call(self.caller, (self.body)(texts), texts.len(), self.read).await
     }
 }

@@ -23,14 +23,12 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use self::file::Settings;
 pub use self::file::{ModelAddress, ModelsError};
-use self::fitting::{Calls, Fault};
+use self::fitting::{Calls, Fault, SAMPLE};
 use self::turns::Turns;
 use crate::limits::sized;
 
 /// About what a number takes in a reply, and once it is parsed.
 const BYTES_PER_NUMBER: u64 = 32;
-/// Embedded to learn how long a model's vectors are.
-const SAMPLE: &str = "sample";
 const BUSY_WAIT: Duration = Duration::from_secs(1);
 
 /// The way to one model's server.
@@ -200,7 +198,8 @@ impl Model {
         let text_bytes: usize = texts.iter().map(|it| it.len()).sum();
         memory.grow(in_flight * u64::from(numbers) * BYTES_PER_NUMBER + text_bytes as u64)?;
 
-        let calls = Calls { model: self, caller, body: &body, read };
+        let call = |batch: &[&str]| self.call(caller, body(batch), batch.len(), read).boxed();
+        let calls = Calls { model: &self.name, call: &call };
         let calls = Vec::from_iter(texts.chunks(batch_texts).map(|it| calls.fit(it).boxed()));
         let replies = stream::iter(calls).buffered(turns.len()).try_collect::<Vec<_>>();
         let late = |_| self.failure(MODEL_IS_LATE, "");

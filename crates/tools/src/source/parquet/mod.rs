@@ -248,14 +248,20 @@ impl Column {
     }
 
     fn convert(&self, field: &Field, is_vector: bool, is_lossy: bool) -> Result<Box<RawValue>> {
-        let leaf = |leaf: &Field| self.checked_value(leaf, is_lossy);
+        let leaf = |leaf: &Field, of: &Type| match *leaf {
+            // The library does not tell nanoseconds from plain integers.
+            Field::Long(ticks) if of.is_primitive() && element_type(of) == Some("datetime") => {
+                datetime(ticks, MILLISECOND_NS)
+            }
+            _ => self.checked_value(leaf, is_lossy),
+        };
         match field {
             Field::Str(text) if self.wanted.as_deref() == Some("json") => {
                 return RawValue::from_string(text.clone())
                     .context("it is declared `json`, but its text is none");
             }
             Field::Group(row) if self.wanted.as_deref() == Some("{}f16") => {
-                return nested::to_sparse(row, &leaf);
+                return nested::to_sparse(row, &self.field, &leaf);
             }
             _ if self.element == Some("json") => return nested::to_json(field, &self.field, &leaf),
             _ => {}

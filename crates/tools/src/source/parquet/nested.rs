@@ -1,16 +1,16 @@
 //! Structs, maps and nested lists, as values of the type `json`.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail};
 use parquet::basic::{ConvertedType, Repetition};
 use parquet::record::{Field, Row};
 use parquet::schema::types::Type;
+use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
-use serde_json::{Map, Value};
 
-use super::{MILLISECOND_NS, datetime, element_type};
-
-/// Converts what has no parts.
-type Leaf<'a> = &'a dyn Fn(&Field) -> Result<Value>;
+/// Converts what has no parts, given its type.
+type Leaf<'a> = &'a dyn Fn(&Field, &Type) -> Result<Value>;
 
 pub(super) fn is_repeated(field: &Type) -> bool {
     let info = field.get_basic_info();
@@ -70,11 +70,7 @@ fn text_of(field: &Field, of: &Type, leaf: Leaf<'_>) -> Result<String> {
         }
         // `json` keeps every digit, and a path takes only a number with no point for an `int`.
         Field::Decimal(_) => decimal_text(field),
-        // The library does not tell nanoseconds from plain integers.
-        Field::Long(ticks) if of.is_primitive() && element_type(of) == Some("datetime") => {
-            datetime(*ticks, MILLISECOND_NS)?.to_string()
-        }
-        _ => leaf(field)?.to_string(),
+        _ => leaf(field, of)?.to_string(),
     })
 }
 
@@ -84,13 +80,11 @@ fn part(of: &Type, place: usize) -> Result<&Type> {
 }
 
 /// A sparse vector that was saved as a struct, which has a field for each key of any row.
-pub(super) fn to_sparse(row: &Row, leaf: Leaf<'_>) -> Result<Box<RawValue>> {
-    let own = row.get_column_iter().filter(|(_, weight)| **weight != Field::Null);
-    let weights = own.map(|(key, weight)| match weight {
-        Field::Group(_) | Field::MapInternal(_) => bail!("the weight of `{key}` is no number"),
-        _ => Ok((key.clone(), leaf(weight)?)),
-    });
-    Ok(to_raw_value(&weights.collect::<Result<Map<_, _>>>()?)?)
+pub(super) fn to_sparse(row: &Row, of: &Type, leaf: Leaf<'_>) -> Result<Box<RawValue>> {
+    let own = row.get_column_iter().zip(0..).filter(|((_, weight), _)| **weight != Field::Null);
+    let weights =
+        own.map(|((key, weight), place)| Ok((key, to_json(weight, part(of, place)?, leaf)?)));
+    Ok(to_raw_value(&weights.collect::<Result<BTreeMap<_, _>>>()?)?)
 }
 
 /// The library ends a whole number with a point, and may begin a fraction with one.
