@@ -38,6 +38,7 @@ mod late_folds;
 mod late_owners;
 mod links;
 mod load_conditions;
+mod load_jobs;
 mod loads;
 mod lone_nodes;
 mod long_queries;
