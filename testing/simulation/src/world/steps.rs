@@ -192,6 +192,16 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
     }
 
+    /// The same, for one `namespace` alone.
+    pub fn refuse_appends_to(
+        self: &Arc<Self>,
+        sender: usize,
+        namespace: &str,
+    ) -> impl Sized + use<> {
+        let (steps, key) = (vec![Step::Append], Some(format!("/{namespace}/log/")));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: true })
+    }
+
     /// Fails every request to the bucket by the process at `sender` but its reads of the roster, likewise.
     pub fn refuse_all_but_the_roster(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let passes = [

@@ -121,8 +121,8 @@ fn a_repeated_prepare_does_not_bring_back_the_state_of_the_handover() {
             succeed(client, successor, remove(1)).await;
 
             // An entry that cannot be settled makes the successor give up, without a swap.
-            // If it alone were refused, it would also resign, and no repeated message could reach it.
-            let refusal = Vec::from_iter((0..3).map(|node| fleet.world.refuse_appends(node)));
+            // If other namespaces were refused too, it would resign, or else wait for the bucket.
+            let refusal = fleet.world.refuse_appends_to(successor, NAME);
             client.try_once(successor, NAME, remove(2), ms(1_000)).await;
             for _ in 0..2_000 {
                 if fleet.holders(NAME).is_empty() {
