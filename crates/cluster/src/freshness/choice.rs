@@ -2,7 +2,7 @@
 //!
 //! If a node vanishes together with a quorum of them, its namespaces wait for evidence of its end. So
 //! they are spread over zones and machines, and at most one shares the node's own, unless there is no
-//! other. While death is presumed, a node with a quorum on its own machine makes no roll calls.
+//! other. No two are in one process, and none is in the node's own. While death is presumed, a node with a quorum on its own machine makes no roll calls.
 //!
 //! A process that is alone may name itself. Like any sponsor it is struck only once it has ended, or has
 //! heard of the eviction, and it stops counting before a swap names others.
@@ -116,10 +116,10 @@ impl Wishes {
 /// The `count` best sponsors for `node`. Those that it has are kept, unless others would be better.
 pub(super) fn choose(roster: &Roster, node: &Member, count: usize) -> Vec<Incarnation> {
     let named = roster.sponsorship(node.incarnation).map_or(&[][..], |it| &it.sponsors);
-    let mut candidates = candidates(roster, node.incarnation);
+    let mut candidates = candidates(roster, node);
     let find = |sponsor: &Incarnation| candidates.iter().find(|it| it.incarnation == *sponsor);
     let present = Vec::from_iter(named.iter().filter_map(find).copied());
-    let mut chosen = Vec::new();
+    let mut chosen: Vec<&Member> = Vec::new();
     while chosen.len() < count {
         let rank = |candidate: &Member| {
             // The ring of tokens gives each process about as many nodes to answer for.
@@ -130,17 +130,27 @@ pub(super) fn choose(roster: &Roster, node: &Member, count: usize) -> Vec<Incarn
         let Some(best) = (0..candidates.len()).min_by_key(|&at| rank(candidates[at])) else {
             break;
         };
-        chosen.push(candidates.swap_remove(best));
+        let best = candidates.swap_remove(best);
+        // A fence needs all sponsors but one. So beyond a quorum elsewhere, more of these would only make the zone's loss fatal.
+        let beside = chosen.iter().filter(|it| it.zone == node.zone).count();
+        if best.zone == node.zone && beside > 0 && chosen.len() - beside >= QUORUM {
+            break;
+        }
+        candidates.retain(|it| !are_one_process(it, best));
+        chosen.push(best);
     }
     let is_better =
         chosen.len() != present.len() || Risk::of(node, &chosen) < Risk::of(node, &present);
     if is_better { chosen } else { present }.iter().map(|it| it.incarnation).collect()
 }
 
-/// Whether every member is in the process of `node`, as an indexer may be.
+/// Under `freshet serve`, a node and an indexer are.
+pub(crate) fn are_one_process(one: &Member, other: &Member) -> bool {
+    one.incarnation == other.incarnation || one.place.is_some() && one.place == other.place
+}
+
 fn is_alone(roster: &Roster, node: &Member) -> bool {
-    let is_beside = |it: &Member| it.place.is_some() && it.place == node.place;
-    roster.members.iter().all(|it| it.incarnation == node.incarnation || is_beside(it))
+    roster.members.iter().all(|it| are_one_process(it, node))
 }
 
 /// The other nodes with weight that have this process as a sponsor, and their records.
@@ -156,10 +166,10 @@ fn is_staying(member: &Member) -> bool {
     member.weight > 0 || member.is_router
 }
 
-fn candidates(roster: &Roster, node: Incarnation) -> Vec<&Member> {
-    let sponsored = roster.sponsored_beside(node);
+fn candidates<'a>(roster: &'a Roster, node: &Member) -> Vec<&'a Member> {
+    let sponsored = roster.sponsored_beside(node.incarnation);
     let is_candidate = |it: &&Member| {
-        it.incarnation != node
+        !are_one_process(it, node)
             && sponsored.get(&it.incarnation).is_none_or(|count| *count < MAX_SPONSORED)
     };
     roster.members.iter().filter(is_candidate).collect()
@@ -168,7 +178,9 @@ fn candidates(roster: &Roster, node: Incarnation) -> Vec<&Member> {
 /// How likely a node and its sponsors are to go together. The gravest count comes first.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Risk {
+    pairs_in_one_process: usize,
     not_staying: usize,
+    beyond_one_in_own_zone: usize,
     pairs_in_one_zone: usize,
     in_own_zone: usize,
     pairs_on_one_machine: usize,
@@ -186,10 +198,11 @@ impl Risk {
             risk.in_own_zone += usize::from(sponsor.zone == node.zone);
             risk.on_own_machine += usize::from(sponsor.machine == node.machine);
             for other in &sponsors[..at] {
+                risk.pairs_in_one_process += usize::from(are_one_process(sponsor, other));
                 risk.pairs_in_one_zone += usize::from(sponsor.zone == other.zone);
                 risk.pairs_on_one_machine += usize::from(sponsor.machine == other.machine);
             }
         }
-        risk
+        Self { beyond_one_in_own_zone: risk.in_own_zone.saturating_sub(1), ..risk }
     }
 }

@@ -37,6 +37,7 @@ use freshet_format::Unknown;
 use freshet_host::Instant;
 
 use self::canvass::{Answer, Canvass, Members, OVERDUE, Round};
+pub(crate) use self::choice::are_one_process;
 use self::choice::{QUORUM, Wishes};
 use self::fencing::Fencing;
 use self::roll_call::RollCalls;

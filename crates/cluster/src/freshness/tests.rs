@@ -274,6 +274,55 @@ fn a_router_in_a_third_zone_is_taken_before_a_second_sponsor_in_the_nodes_own() 
     assert!(is_taken(&roster));
 }
 
+/// Has `node` name these `sponsors`, as an earlier build might.
+fn name_sponsors(roster: &Roster, node: u64, sponsors: &[u64]) -> Roster {
+    let record = crate::Sponsorship {
+        node: founder(node),
+        revision: 1,
+        quorum: 2,
+        sponsors: sponsors.iter().copied().map(founder).collect(),
+        unknown: Default::default(),
+    };
+    roster.after(&[Change::Sponsor(record)], 0, 0).unwrap()
+}
+
+#[test]
+fn the_node_and_the_indexer_of_one_process_count_as_one_sponsor_and_not_for_each_other() {
+    let mut roster = roster_with_feature(5);
+    for (member, place) in roster.members.iter_mut().zip(["serve", "serve", "a", "b", "c"]) {
+        member.place = Some(place.into());
+    }
+    for roster in
+        [name_sponsors(&roster, 2, &[0, 1, 3]), name_sponsors(&roster, 0, &[1, 2, 3]), roster]
+    {
+        for node in &roster.members {
+            let sponsors =
+                choose(&roster, node, 3).into_iter().map(|it| roster.member(it).unwrap());
+            let places = sponsors.chain([node]).map(|it| &it.place);
+            assert_eq!(std::collections::BTreeSet::from_iter(places).len(), 4);
+        }
+    }
+}
+
+#[test]
+fn no_number_of_sponsors_puts_two_into_the_nodes_own_zone_of_three() {
+    for zones in [&["a", "a", "a", "b", "c"][..], &["a", "a", "a", "b", "c", "b", "b"]] {
+        let mut roster = roster_with_feature(zones.len() as u64);
+        for (member, zone) in roster.members.iter_mut().zip(zones) {
+            member.zone = Some((*zone).into());
+        }
+        for roster in [name_sponsors(&roster, 0, &[1, 2, 3, 4]), roster] {
+            for (node, count) in roster.members.iter().flat_map(|it| (2..=5).map(move |n| (it, n)))
+            {
+                let chosen = choose(&roster, node, count);
+                let beside =
+                    chosen.iter().filter(|it| roster.member(**it).unwrap().zone == node.zone);
+                assert!(beside.count() <= 1 && chosen.len() >= count.min(3), "{chosen:?}");
+            }
+        }
+    }
+}
+
 #[test]
 fn a_node_that_is_down_to_one_sponsor_takes_a_second_at_once() {
     assert!(takes_second_sponsor_at_once(false));

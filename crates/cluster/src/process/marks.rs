@@ -48,9 +48,7 @@ impl MarksHandle<'_> {
     pub fn can_be_sent(self) -> bool {
         let view = self.shared.view.load();
         let Some(me) = view.me.and_then(|me| view.member(me)) else { return false };
-        let is_apart = |it: &Member| {
-            it.incarnation != me.incarnation && (it.place.is_none() || it.place != me.place)
-        };
+        let is_apart = |it: &Member| !crate::freshness::are_one_process(it, me);
         let (state, _) = self.shared.lock();
         view.roster.is_on(FORMAT_8)
             && state.freshness.has_quorum_of_sponsors()

@@ -32,7 +32,7 @@ pub(super) struct SponsorArguments {
     #[arg(value_parser = units::period)]
     presume_dead_after: Option<Duration>,
     /// How many other processes a node asks whether it has been replaced. With 0, each query waits
-    /// for the bucket, and no loss of nodes ever needs `freshet fence`.
+    /// for the bucket, and no loss of nodes ever needs `freshet fence`. 1 counts as 2.
     #[arg(long, env = "FRESHET_SPONSORS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u8).range(..=MAX_SPONSORS))]
     #[arg(default_value_t = USUAL_SPONSORS)]
@@ -58,7 +58,8 @@ impl SponsorArguments {
         // The folder's lock must last until the process has exited.
         std::mem::forget(evidence.clone());
         SponsorSettings {
-            count: self.sponsors.into(),
+            // A node that was lost together with its only sponsor could not be fenced.
+            count: if self.sponsors == 1 { 2 } else { self.sponsors.into() },
             machine: evidence.machine(),
             place: evidence.place(),
             presumes_death_after: self.presume_dead_after,
