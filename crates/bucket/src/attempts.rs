@@ -466,7 +466,7 @@ where
         if let Some(access) = self.kind.access
             && !self.link.throttle.is_on(self.host.now())
         {
-            self.link.monitor.lock().note_trouble(access, self.host.now());
+            self.link.monitor.lock().note_trouble(access, self.key, self.host.now());
         }
     }
 
@@ -476,7 +476,7 @@ where
         self.link.resends.lock().note_answer(cause, self.kind.is_vital(), bytes);
         if let Some(access) = self.kind.access {
             let mut monitor = self.link.monitor.lock();
-            monitor.note_answer(access);
+            monitor.note_answer(access, self.key);
             if self.kind.is_vital() && bytes <= SMALL_BYTES {
                 monitor.note_delay(now - since);
             }

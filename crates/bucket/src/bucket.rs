@@ -20,6 +20,7 @@ use crate::health::{Access, Health};
 use crate::link::{Link, read_cost};
 use crate::queue::{Cost, MIN_READ_BYTES, Permit, Priority, Queue};
 use crate::rewrites::RecentSwaps;
+use crate::soundness::Soundness;
 use crate::sparing::Room;
 use crate::store::KEYS_PER_REQUEST;
 use crate::throttle::EVERYWHERE;
@@ -65,6 +66,7 @@ pub(crate) struct Kinds {
     copy: Kind,
     delete: Kind,
     list: Kind,
+    urgent_list: Kind,
 }
 
 /// Objects that are asked for in order, and that have about the same size until one is absent.
@@ -127,6 +129,7 @@ impl Bucket {
             copy: Kind::new("copy", Priority::Upkeep, None, 10),
             delete: Kind::new("delete", Priority::Upkeep, None, 2),
             list: Kind::new("list", Priority::Upkeep, None, 4),
+            urgent_list: Kind::new("list", Priority::Lookup, None, 4),
         };
         let recent_swaps = Arc::new(Mutex::new(RecentSwaps::new(store.rewrite_interval())));
         Self {
@@ -186,9 +189,27 @@ impl Bucket {
         health
     }
 
-    /// The trial for the last request that has failed since this was last called.
+    /// Whether this process's path to the bucket has lately been sound, and for how long it has been in all.
+    ///
+    /// Evict, withdraw or give work up only by these, so that nobody is blamed for trouble that all share. But a limit
+    /// that protects, such as a key's lease, belongs on the real clock. The time is only as exact as this is called
+    /// often, which the cluster's watcher does twenty times a second.
+    pub fn soundness(&self) -> (Soundness, Duration) {
+        self.link.monitor.lock().judge(self.host.now())
+    }
+
+    /// While the path [is failing](Health::is_failing), a trial that would fail too.
+    pub fn trial_of_failing_path(&self) -> Option<Trial> {
+        Some(match self.link.monitor.lock().failing_access()? {
+            Access::Read => Trial::Read { key: CHECKED_KEY.into() },
+            Access::Write => Trial::Write { folder: "log".into(), bytes: 1 },
+        })
+    }
+
+    /// The trial for the last request that has failed since this was last called, or else one that has yet to pass.
     pub fn take_trial(&self) -> Option<Trial> {
-        self.link.monitor.lock().trial.take()
+        let mut monitor = self.link.monitor.lock();
+        monitor.trial.take().or_else(|| monitor.failed_trial.clone())
     }
 
     /// Passes a call's `outcome` on, and keeps its `trial` if it has failed.
@@ -344,6 +365,7 @@ impl Bucket {
         let sent = self.host.now();
         self.link.throttle.charge(EVERYWHERE, sent);
         let numbered = self.link.throttle.number(sent);
+        let is_sampled = self.link.monitor.lock().sample.note_sent(sent);
         let (mut read, limit) = (self.store.get(key, range), sent + SINGLE_REQUEST_LIMIT);
         let late_at = limit.min(sent + self.link.transfers.late_after());
         let mut reply = self.host.until(late_at, &mut read).await;
@@ -353,6 +375,9 @@ impl Bucket {
         }
         self.link.transfers.note_end(sent, matches!(reply, Ok(Ok(_))), self.host.now());
         let reply = reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into())));
+        if is_sampled {
+            self.link.monitor.lock().sample.note_end(sent, reply.is_ok(), self.host.now());
+        }
         // A refusal comes at once, so it would make the store seem quick.
         if !matches!(reply, Err(StoreError::Throttled(_))) {
             self.link.monitor.lock().note_delay(self.host.now() - sent);
@@ -401,6 +426,17 @@ impl Bucket {
             return Ok(self.transfer(kind, key, Some(range), progress).await?.map(|it| it.body));
         }
         self.get_parts((&self.kinds.range, PART_BYTES), None, key, range).await
+    }
+
+    /// Whether there is such an object. Unless [replaying](Self::replaying), it is as urgent as the read of a head.
+    pub async fn has(&self, key: &str) -> Result<bool, Unreachable> {
+        if self.run.is_some() {
+            return Ok(self.get_range(key, 0..1).await?.is_some());
+        }
+        let progress = &Progress::of_size(1);
+        let attempt = || self.store.get_watched(key, Some(0..1), progress);
+        let found = self.call(&self.kinds.get, key, progress, attempt).await;
+        Ok(self.note_outcome(found, || Trial::of_read(key))?.is_some())
     }
 
     /// As `get_range`, in a turn that the caller has got from the [queue](Self::queue). Only the first
@@ -542,6 +578,17 @@ impl Bucket {
     ) -> Result<Vec<Listed>, Unreachable> {
         let attempt = || self.store.list(prefix, after, limit.min(KEYS_PER_REQUEST));
         self.call(&self.kinds.list, prefix, &Progress::default(), attempt).await
+    }
+
+    /// As [`Self::list`], for a page that a write waits for.
+    pub async fn list_urgently(
+        &self,
+        prefix: &str,
+        after: &str,
+        limit: usize,
+    ) -> Result<Vec<Listed>, Unreachable> {
+        let attempt = || self.store.list(prefix, Some(after), limit.min(KEYS_PER_REQUEST));
+        self.call(&self.kinds.urgent_list, prefix, &Progress::default(), attempt).await
     }
 
     pub(crate) async fn turn(&self, kind: &Kind, cost: Cost) -> Result<Permit, Unreachable> {

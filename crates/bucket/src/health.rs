@@ -8,6 +8,7 @@ use std::time::Duration;
 use freshet_host::Instant;
 
 use crate::Trial;
+use crate::soundness::{Sample, SoundClock, Soundness};
 
 /// The roster's reads alone supply this many in three seconds.
 const RECENT_CALLS: usize = 16;
@@ -32,11 +33,34 @@ pub(crate) enum Access {
     Write,
 }
 
+/// The attempts that have failed or hung since one was answered.
+#[derive(Clone, Copy)]
+struct Spell {
+    first: Instant,
+    last: Instant,
+    /// Some were for a namespace's data. A store may refuse all of that, and still serve heads, floors and notes.
+    is_of_data: bool,
+}
+
+impl Spell {
+    fn is_lasting(&self) -> bool {
+        self.last - self.first >= MIN_FAILING
+    }
+}
+
+fn is_data(key: &str) -> bool {
+    key.starts_with("namespaces/")
+}
+
 #[derive(Default)]
 pub(crate) struct Monitor {
     delays: VecDeque<Duration>,
-    /// For each access, the first and the last attempt that failed or hung since one was answered.
-    trouble: [Option<(Instant, Instant)>; 2],
+    /// For each access.
+    trouble: [Option<Spell>; 2],
+    pub sample: Sample,
+    clock: SoundClock,
+    /// The last trial of a write, if it failed. A store that is full still answers the path's checks.
+    pub failed_trial: Option<Trial>,
     pub is_checking: bool,
     /// For the last call that failed.
     pub trial: Option<Trial>,
@@ -50,26 +74,41 @@ impl Monitor {
         self.delays.push_back(delay);
     }
 
-    pub(crate) fn note_answer(&mut self, access: Access) {
-        self.trouble[access as usize] = None;
+    pub(crate) fn note_answer(&mut self, access: Access, key: &str) {
+        self.trouble[access as usize].take_if(|spell| is_data(key) || !spell.is_of_data);
     }
 
-    pub(crate) fn note_trouble(&mut self, access: Access, now: Instant) {
-        self.trouble[access as usize].get_or_insert((now, now)).1 = now;
+    pub(crate) fn note_trouble(&mut self, access: Access, key: &str, now: Instant) {
+        let new = Spell { first: now, last: now, is_of_data: false };
+        let spell = self.trouble[access as usize].get_or_insert(new);
+        spell.last = now;
+        spell.is_of_data |= is_data(key);
+    }
+
+    /// That of which all attempts have failed or hung for some seconds, if any.
+    pub(crate) fn failing_access(&self) -> Option<Access> {
+        let is_failing = |it: &Access| self.trouble[*it as usize].is_some_and(|it| it.is_lasting());
+        [Access::Write, Access::Read].into_iter().find(is_failing)
+    }
+
+    /// The verdict, and the reading of the clock that goes by it.
+    pub(crate) fn judge(&mut self, now: Instant) -> (Soundness, Duration) {
+        let is_failing = self.failing_access().is_some() || self.failed_trial.is_some();
+        let soundness = if is_failing { Soundness::Unsound } else { self.sample.soundness(now) };
+        (soundness, self.clock.read(soundness, now))
     }
 
     /// Whether a call should be made just to see if the trouble is over.
     pub(crate) fn is_in_doubt(&self, now: Instant) -> bool {
-        self.trouble.iter().flatten().any(|(first, _)| now - *first >= MIN_DOUBTED)
+        self.trouble.iter().flatten().any(|spell| now - spell.first >= MIN_DOUBTED)
     }
 
     pub(crate) fn health(&self) -> Health {
         let mut delays = Vec::from(self.delays.clone());
         delays.sort_unstable();
-        let mut spells = self.trouble.iter().flatten();
         Health {
             delay: delays.get(delays.len() / 2).copied().unwrap_or_default(),
-            is_failing: spells.any(|(first, last)| *last - *first >= MIN_FAILING),
+            is_failing: self.failing_access().is_some(),
         }
     }
 }

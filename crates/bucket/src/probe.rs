@@ -4,12 +4,19 @@
 //! The probe takes two round trips, on keys of its own, so any number of nodes may run it at once.
 //! A running process tests its own path to the store by a [`Trial`].
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::{BoxFuture, select_ok, try_join_all};
 
 use crate::bucket::SINGLE_REQUEST_LIMIT;
 use crate::trial::{MAX_BYTES, REFUSED_UNDER, Trial, WRITTEN_KEY};
 use crate::{Bucket, Created, Precondition, Progress, StoreError, Swapped, Tag, Unreachable};
+
+/// A store that fails half of all requests answers so many in a row once in 256 times.
+const SINGLE_ATTEMPTS: usize = 8;
+const SINGLE_ATTEMPT_LIMIT: Duration = Duration::from_secs(1);
 
 /// Why the store cannot be relied on.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -36,25 +43,63 @@ impl Bucket {
         match trial {
             Trial::Read { key } => self.get_range(key, 0..MAX_BYTES).await.is_ok(),
             Trial::Write { folder, bytes } => {
-                let zeros = Bytes::from(vec![0; MAX_BYTES.min(*bytes) as usize]);
-                let key = format!("{REFUSED_UNDER}{folder}/trial");
-                let in_vain = || {
-                    let never = Precondition::Matches(Tag("1".into()));
-                    let is_answered = |outcome| match outcome {
-                        Ok(_) | Err(StoreError::Refused) => Ok(()),
-                        Err(error) => Err(error),
-                    };
-                    self.store.put(&key, Bytes::new(), never).map(is_answered).boxed()
-                };
-                let size = &Progress::default();
-                if self.call(&self.kinds.conditional, &key, size, in_vain).await.is_err() {
-                    return false;
-                }
-                let created = self.create(WRITTEN_KEY, zeros).await;
-                let _ = self.delete(&[WRITTEN_KEY.into()]).await;
-                !matches!(created, Created::Unknown(_))
+                let passes = self.passes_write(folder, *bytes).await;
+                self.link.monitor.lock().failed_trial = (!passes).then(|| trial.clone());
+                passes
             }
         }
+    }
+
+    /// Whether it passes, and not by luck or by retries, as it may with a bucket that fails most requests.
+    pub async fn passes_every_time(&self, trial: &Trial) -> bool {
+        let attempts = || try_join_all(self.single_attempts(trial));
+        // A store that throttles has no requests to spare.
+        !self.is_throttled()
+            && matches!(self.host.timeout(SINGLE_ATTEMPT_LIMIT, attempts()).await, Ok(Ok(_)))
+            && self.passes(trial).await
+    }
+
+    /// Whether none of several requests like `trial` is answered. That is known much sooner than that it does not pass.
+    pub async fn fails_every_time(&self, trial: &Trial) -> bool {
+        let first_answer = select_ok(self.single_attempts(trial));
+        !matches!(self.host.timeout(SINGLE_ATTEMPT_LIMIT, first_answer).await, Ok(Ok(_)))
+    }
+
+    fn single_attempts<'a>(
+        &'a self,
+        trial: &'a Trial,
+    ) -> impl Iterator<Item = BoxFuture<'a, Result<(), StoreError>>> {
+        (0..SINGLE_ATTEMPTS).map(move |number| match trial {
+            Trial::Read { key } => {
+                self.store.get(key, Some(0..1)).map(|reply| reply.map(drop)).boxed()
+            }
+            Trial::Write { folder, .. } => {
+                self.put_in_vain(format!("{REFUSED_UNDER}{folder}/trial-{number}"))
+            }
+        })
+    }
+
+    async fn passes_write(&self, folder: &str, bytes: u64) -> bool {
+        let key = format!("{REFUSED_UNDER}{folder}/trial");
+        let in_vain = || self.put_in_vain(key.clone());
+        if self.call(&self.kinds.conditional, &key, &Progress::default(), in_vain).await.is_err() {
+            return false;
+        }
+        let zeros = Bytes::from(vec![0; MAX_BYTES.min(bytes) as usize]);
+        let created = self.create(WRITTEN_KEY, zeros).await;
+        let _ = self.delete(&[WRITTEN_KEY.into()]).await;
+        !matches!(created, Created::Unknown(_))
+    }
+
+    /// One PUT whose condition cannot hold. It succeeds if the store says so.
+    fn put_in_vain(&self, key: String) -> BoxFuture<'_, Result<(), StoreError>> {
+        let never = Precondition::Matches(Tag("1".into()));
+        Box::pin(async move {
+            match self.store.put(&key, Bytes::new(), never).await {
+                Ok(_) | Err(StoreError::Refused) => Ok(()),
+                Err(error) => Err(error),
+            }
+        })
     }
 
     /// Proves that the store honours conditional writes.

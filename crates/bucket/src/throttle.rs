@@ -7,7 +7,7 @@
 //! A store may also throttle only some keys, and one tenant's trouble must not slow down the rest. So the rate binds
 //! only the folders in which something was refused lately. It binds all once the roster's reads are refused too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +38,10 @@ const OBJECTING_FOR: Duration = Duration::from_secs(1);
 /// process that sent quickly and evenly would get them all, and slower ones would be refused everything.
 const BUNCHING: Duration = Duration::from_millis(50);
 
+/// Commits and lookups may take so many turns in a row from other requests that are overdue. A thousand replays
+/// that came together would otherwise hold up each of a write's requests for seconds.
+const MAX_OVERTAKES: u32 = 3;
+
 /// A waiter's due time, and then its number.
 type Place = (Instant, u64);
 
@@ -54,6 +58,9 @@ struct State {
     arrivals: u64,
     /// Each has a turn in the [queue](crate::queue), which bounds their number.
     waiting: BTreeMap<Place, Arc<Notify>>,
+    /// Those of them that give way to none.
+    urgent: BTreeSet<Place>,
+    overtakes: u32,
 }
 
 /// A request gives way to more urgent ones that come up to this much later. So none waits for ever.
@@ -97,6 +104,12 @@ impl State {
         self.waiting.range(..=(now + deference(priority), u64::MAX))
     }
 
+    /// The waiter whose turn is next.
+    fn next(&self) -> Option<Place> {
+        let urgent = self.urgent.first().filter(|_| self.overtakes < MAX_OVERTAKES);
+        urgent.or(self.waiting.keys().next()).copied()
+    }
+
     fn bind(&mut self, folder: &str, now: Instant) {
         self.last_objection = now;
         if self.bound.len() >= MAX_FOLDERS {
@@ -111,8 +124,17 @@ impl State {
 impl Throttle {
     pub fn new() -> Self {
         let (paid_at, bound, last_objection, arrivals, waiting) = Default::default();
-        let rate = Rate::new();
-        Self(Mutex::new(State { rate, paid_at, bound, last_objection, arrivals, waiting }))
+        let (rate, urgent, overtakes) = (Rate::new(), BTreeSet::new(), 0);
+        Self(Mutex::new(State {
+            rate,
+            paid_at,
+            bound,
+            last_objection,
+            arrivals,
+            waiting,
+            urgent,
+            overtakes,
+        }))
     }
 
     fn lock(&self, now: Instant) -> MutexGuard<'_, State> {
@@ -202,6 +224,9 @@ impl Throttle {
             state.arrivals += 1;
             let place = (began + deference(priority), state.arrivals);
             state.waiting.insert(place, wake.clone());
+            if deference(priority).is_zero() {
+                state.urgent.insert(place);
+            }
             Waiting(self, place)
         };
         loop {
@@ -216,11 +241,13 @@ impl Throttle {
     /// How much longer the first waiter must wait. `None` for any other.
     fn take_if_first(&self, place: Place, now: Instant) -> Option<Duration> {
         let mut state = self.0.lock();
-        state.waiting.keys().next().filter(|first| **first == place)?;
+        state.next().filter(|next| *next == place)?;
         let pause = state.pause(now);
         if pause.is_zero() {
             let price = state.rate.limit().map(|rate| Duration::from_secs_f64(1.0 / rate));
             state.pay(price, now);
+            let overtakes = state.waiting.keys().next() != Some(&place);
+            state.overtakes = if overtakes { state.overtakes + 1 } else { 0 };
         }
         Some(pause)
     }
@@ -265,8 +292,9 @@ impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         let mut state = self.0.0.lock();
         state.waiting.remove(&self.1);
-        if let Some(first) = state.waiting.values().next() {
-            first.notify_one();
+        state.urgent.remove(&self.1);
+        if let Some(next) = state.next() {
+            state.waiting[&next].notify_one();
         }
     }
 }

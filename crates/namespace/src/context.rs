@@ -203,22 +203,29 @@ impl Context {
         is_same.then_some(()).ok_or_else(|| unavailable("the bucket may be a copy"))
     }
 
-    /// Repeats `attempt` for as long as the bucket is unreachable, up to the settling limit. An outage through
-    /// which this node answers queries does not count, since to give the namespace up would stop those.
+    /// Repeats `attempt` for as long as the bucket is unreachable, up to the settling limit. While this node answers
+    /// queries, only time with a [sound](Bucket::soundness) path counts. To give the namespace up would stop those
+    /// queries, and nobody could open it again.
     pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T, Error> {
-        let mut give_up = self.host.now() + SETTLE_LIMIT;
+        let (mut left, mut last_failure) = (SETTLE_LIMIT, None);
         loop {
-            match attempt().await {
-                Err(Error::Unavailable(_))
-                    if self.cluster.is_in_outage() && self.cluster.is_ready() =>
-                {
-                    give_up = self.host.now() + SETTLE_LIMIT;
-                }
-                Err(Error::Unavailable(_)) if self.host.now() < give_up => {}
+            let error = match attempt().await {
+                Err(error @ Error::Unavailable(_)) => error,
                 result => return result,
+            };
+            let (now, (_, sound_time)) = (self.host.now(), self.bucket.soundness());
+            if let Some((then, sound_then)) = last_failure.replace((now, sound_time)) {
+                left = left.saturating_sub(match self.cluster.is_ready() {
+                    true if self.cluster.is_in_outage() => Duration::ZERO,
+                    true => sound_time - sound_then,
+                    false => now - then,
+                });
+            }
+            if left.is_zero() {
+                return Err(error);
             }
             self.host.sleep(self.host.jitter(SETTLE_PAUSE)).await;
         }

@@ -23,6 +23,8 @@ const HANG_LIMIT: Duration = Duration::from_secs(300);
 pub const LONG_FAULTS_PERIOD: u64 = 20;
 /// From this seed on, clients also send queries across namespaces.
 pub const FIRST_SEED_ACROSS: u64 = 10u64.pow(18);
+/// These seeds end with a bucket that half works, through which cached namespaces must answer.
+const SEEDS_WITH_BROWNOUTS: std::ops::Range<u64> = 2 * 10u64.pow(18)..3 * 10u64.pow(18);
 /// From this seed on, stewards take the place of the operator. They mix every kind of change with duplicates and revoked keys.
 const FIRST_SEED_WITH_STEWARDS: u64 = 10u64.pow(19);
 const STEWARDS: usize = 3;
@@ -140,6 +142,9 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         tokio::join!(biased; faults, OptionFuture::from(upgrade), workload.run(end), operator, stewards, poller);
         workload.finish_follow_ups().await;
         workload.run_epilogue().await;
+        if SEEDS_WITH_BROWNOUTS.contains(&seed) {
+            Box::pin(workload.outlast_outage(Some(world::Brownout::draw(&world.dice)))).await;
+        }
         if seed.is_multiple_of(LONG_FAULTS_PERIOD) {
             faults::long::run(&workload).await;
         }

@@ -227,6 +227,23 @@ async fn commits_overtake_other_work_and_what_could_not_begin_soon_is_refused() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_commit_and_its_lookups_overtake_replays_that_have_long_been_waiting() {
+    let (store, buckets) = calm_start(1).await;
+    let (bucket, replay) = (&buckets[0], buckets[0].replaying());
+    limit(&store, 100, false);
+    let replays = join_all((0..900).map(|_| replay.get("segment")));
+    let commit = async {
+        store.host.sleep(ms(3_000)).await;
+        let write =
+            async { tokio::join!(bucket.create("entry", "entry".into()), bucket.has("previous")) };
+        store.timed(write).await
+    };
+    let (replays, ((created, has), took)) = tokio::join!(replays, commit);
+    assert!(matches!(created, Created::Ours(_)) && has.is_ok() && took < ms(700), "{took:?}");
+    assert!(replays.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fill_overtakes_the_reads_that_it_would_make_needless() {
     let (store, buckets) = calm_start(1).await;
     let bucket = &buckets[0];

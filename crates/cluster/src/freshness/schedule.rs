@@ -37,8 +37,6 @@ pub(crate) struct Reach {
     pub(crate) cut_off_for: Option<Duration>,
     /// When the latest read to be answered was sent.
     pub(crate) answered: Instant,
-    /// When replies last resumed after we were cut off.
-    pub(crate) recovered: Option<Instant>,
 }
 
 pub(crate) struct Schedule {
@@ -53,7 +51,6 @@ pub(crate) struct Schedule {
     answered: Instant,
     /// How long the latest read to be answered took.
     delay: Duration,
-    recovered: Option<Instant>,
     /// Someone has asked for one early read.
     pub(crate) wanted: bool,
     /// Callers waiting for a proof.
@@ -71,7 +68,6 @@ impl Schedule {
             receiving_at: now,
             answered: Instant::default(),
             delay: Duration::ZERO,
-            recovered: None,
             wanted: false,
             waiting: 0,
         }
@@ -125,9 +121,6 @@ impl Schedule {
 
     /// A read sent at `sent` brought a sound roster.
     pub(crate) fn on_reply(&mut self, sent: Instant, now: Instant) {
-        if now - self.silent_since > CUT_OFF_AFTER {
-            self.recovered = Some(now);
-        }
         self.silent_since = now;
         if sent >= self.answered {
             (self.answered, self.delay) = (sent, now - sent);
@@ -165,6 +158,6 @@ impl Schedule {
         let latest = self.silent_since + FULL_LINK_ALLOWANCE;
         let silence = now - self.receiving_at.clamp(self.silent_since, latest);
         let cut_off_for = (silence > CUT_OFF_AFTER + extra_timeout).then_some(silence);
-        Reach { cut_off_for, answered: self.answered, recovered: self.recovered }
+        Reach { cut_off_for, answered: self.answered }
     }
 }

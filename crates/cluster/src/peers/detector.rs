@@ -2,13 +2,14 @@
 //!
 //! Members form a ring, and each pings the next two. A peer that is silent, or refuses connections,
 //! is declared failed once a witness cannot reach it either, or after a longer wait if no witness
-//! answers. A peer that says it is cut off from the bucket is declared failed by those that are not.
+//! answers. A peer that says it is cut off from the bucket is declared failed by those whose own path is [sound](Soundness).
 //! Indexers relay no requests, so a node also pings the next node, and no indexer clears one for it.
-//! Nor can they serve in a node's place, so an indexer takes a node for unreachable only if another node agrees.
+//! Nor can they serve in a node's place, so an indexer takes a node for failed only if another node agrees.
 //! Time during which we were stalled or cut off ourselves counts against nobody.
 
 use std::time::Duration;
 
+use freshet_bucket::Soundness;
 use freshet_host::Instant;
 
 use crate::freshness::schedule::Reach;
@@ -26,8 +27,8 @@ const JUNIOR_DELAY: Duration = Duration::from_secs(1);
 const AILING_DELAY: Duration = Duration::from_secs(10);
 /// A process answers only once it has read the roster that admits it.
 const NEWCOMER_GRACE: Duration = Duration::from_secs(2);
-/// After an outage of the bucket, peers get this long to reach it again.
-const RECOVERY_GRACE: Duration = Duration::from_secs(3);
+/// Unless all other paths are flawless, a peer must stay cut off while ours is sound for this long. It answers queries meanwhile.
+const CUT_OFF_PATIENCE: Duration = Duration::from_secs(2);
 /// A read of ours sent this long after a peer's trouble began shows that we do not share it.
 const OUTAGE_SKEW: Duration = Duration::from_millis(200);
 /// A peer is cut off alone only if the bucket has left it waiting for this many of our own round trips.
@@ -39,6 +40,9 @@ const SILENT_ROUND_TRIPS: u32 = 3;
 pub(crate) struct Health {
     pub(crate) now: Instant,
     pub(crate) reach: Reach,
+    /// See [`freshet_bucket::Bucket::soundness`].
+    pub(crate) soundness: Soundness,
+    pub(crate) sound_time: Duration,
     /// Added to timeouts, for our own recent stalls.
     pub(crate) extra_timeout: Duration,
     /// Our own network or our path to the bucket looks worse than our peers'.
@@ -67,6 +71,8 @@ pub(super) struct Watch {
     has_refused: bool,
     pub(super) is_confirmed: bool,
     cut_off_since: Option<Instant>,
+    /// Our [`Health::sound_time`] when we first heard of that.
+    cut_off_heard_at: Option<Duration>,
 }
 
 impl Watch {
@@ -90,7 +96,10 @@ impl Liveness {
         } else if self.watch.is_none() || health.reach.cut_off_for.is_some() {
             self.watch = Some(Watch::new(health.now));
         }
-        self.watch.as_mut()
+        let watch = self.watch.as_mut()?;
+        let heard_at = watch.cut_off_heard_at.unwrap_or(health.sound_time);
+        watch.cut_off_heard_at = watch.cut_off_since.and(Some(heard_at));
+        Some(watch)
     }
 
     /// It answered a ping sent at `sent`, saying whether it is cut off from the bucket.
@@ -100,7 +109,12 @@ impl Liveness {
         if let Some(watch) = &mut self.watch {
             let began =
                 |silence| Instant::after_boot((now - Instant::default()).saturating_sub(silence));
-            *watch = Watch { cut_off_since: cut_off_for.map(began), ..Watch::new(now) };
+            let cut_off_heard_at = cut_off_for.and(watch.cut_off_heard_at);
+            *watch = Watch {
+                cut_off_since: cut_off_for.map(began),
+                cut_off_heard_at,
+                ..Watch::new(now)
+            };
         }
     }
 
@@ -123,18 +137,17 @@ impl Liveness {
     pub(super) fn on_stall(&mut self, stall: Duration, now: Instant) {
         if let Some(watch) = &mut self.watch {
             watch.silent_since = now.min(watch.silent_since + stall);
-            watch.cut_off_since = None;
+            (watch.cut_off_since, watch.cut_off_heard_at) = (None, None);
         }
     }
 
-    /// Whether it should be evicted. It is one of so many `peers`, and `is_senior` if it joined before us.
+    /// Whether it should be evicted for its silence. It is one of so many `peers`, and `is_senior` if it joined before us.
     pub(super) fn has_failed(&self, peers: usize, is_senior: bool, health: Health) -> bool {
         // With nobody who could be a witness, there is no side to give way to.
         let alone_after = if peers == 1 { ALONE_AFTER / 2 } else { ALONE_AFTER };
         let seniority = if is_senior { JUNIOR_DELAY } else { Duration::ZERO };
         let modesty = if health.is_ailing { AILING_DELAY } else { Duration::ZERO };
         self.is_unreachable(alone_after + seniority + modesty, health)
-            || self.is_cut_off_alone(health)
     }
 
     fn is_silent_for(&self, limit: Duration, health: Health) -> bool {
@@ -159,13 +172,21 @@ impl Liveness {
                 || !self.needs_witness && self.is_silent_for(alone_after, health))
     }
 
-    fn is_cut_off_alone(&self, Health { now, reach, .. }: Health) -> bool {
-        let since = self.watch.as_ref().and_then(|watch| watch.cut_off_since);
-        let is_alone = |since| {
-            reach.answered >= since + OUTAGE_SKEW * 2
-                && now - since >= (now - reach.answered) * SILENT_ROUND_TRIPS
+    /// Whether it should be evicted for lacking the bucket. As a brownout begins, one process can have a second of
+    /// good luck while another has bad, but hardly ever do the `others_agree`.
+    pub(super) fn is_cut_off_alone(
+        &self,
+        health: Health,
+        others_agree: impl FnOnce() -> bool,
+    ) -> bool {
+        let Health { now, reach, soundness, sound_time, .. } = health;
+        let Some(Watch { cut_off_since: Some(since), cut_off_heard_at, .. }) = self.watch else {
+            return false;
         };
-        since.is_some_and(is_alone)
-            && reach.recovered.is_none_or(|recovered| now - recovered >= RECOVERY_GRACE)
+        let has_lasted = cut_off_heard_at.is_some_and(|then| sound_time >= then + CUT_OFF_PATIENCE);
+        !self.needs_witness
+            && reach.answered >= since + OUTAGE_SKEW * 2
+            && now - since >= (now - reach.answered) * SILENT_ROUND_TRIPS
+            && (has_lasted || soundness == Soundness::Flawless && others_agree())
     }
 }

@@ -6,11 +6,12 @@
 //!
 //! It compares itself with the peers that it pings, since trouble that they share is not its own. It
 //! does not withdraw while one of them has, which leaves about two thirds of the ring at work.
-//! If the bucket refuses it, it resigns all the same, since it can then serve nothing. So it does if
+//! If the bucket refuses it and passes a peer's trial, it resigns all the same, since it can then serve nothing. So it does if
 //! it alone loses large packets, as with a wrong MTU, since a handover's messages would be lost too.
 
 use std::time::Duration;
 
+use freshet_bucket::Soundness;
 use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,8 @@ const BELIEVED_FOR: Duration = Duration::from_secs(5);
 const DELAY_BELIEVED_FOR: Duration = Duration::from_secs(2);
 /// The same for its effort, which may pass through two peers.
 const EFFORT_BELIEVED_FOR: Duration = Duration::from_millis(500);
+/// The same for the soundness of its path to the bucket.
+const PATH_BELIEVED_FOR: Duration = Duration::from_millis(500);
 /// Symptoms must last for this long, which outlasts the average of one stall.
 const MIN_AILING: Duration = Duration::from_secs(3);
 /// Those of a slow machine are averaged over less.
@@ -61,6 +64,11 @@ pub(crate) struct Signs {
     /// Its reads of the roster go unanswered. An idle process makes no other calls that could fail.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_cut_off: bool,
+    /// Its [`Soundness`] is less than flawless, and less than sound. Earlier builds say neither.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_flawed_path: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_unsound_path: bool,
     /// A node's, with the mean time for which the process has lately stalled.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) effort: Option<(Effort, Duration)>,
@@ -98,6 +106,9 @@ pub(crate) struct SelfCheck {
     pub(crate) mean_stall: Duration,
     /// Some kind of request to the bucket fails here, and has passed on a peer.
     pub(crate) fails_a_trial: bool,
+    /// Our path is failing, and no peer has yet shown that its own is not. One that is idle would not know.
+    pub(crate) awaits_trial: bool,
+    pub(crate) soundness: Soundness,
     ailing_since: Option<Instant>,
     /// While it is withdrawn, when it may return.
     returns_at: Option<Instant>,
@@ -146,6 +157,13 @@ impl Vitals {
         self.lost_large_pings = Some(if has_passed { 0 } else { lost });
     }
 
+    /// `None` unless it has just said.
+    pub(super) fn has_flawless_path(&self, now: Instant) -> Option<bool> {
+        let Signs { has_flawed_path, is_cut_off, is_bucket_failing, .. } = self.signs;
+        (now - self.heard_at < PATH_BELIEVED_FOR)
+            .then_some(!(has_flawed_path || is_cut_off || is_bucket_failing))
+    }
+
     pub(super) fn is_believed(&self, now: Instant) -> bool {
         now - self.heard_at < BELIEVED_FOR
     }
@@ -186,6 +204,8 @@ impl SelfCheck {
             is_withdrawn: self.is_withdrawn(),
             passes_large_packets: passes_large_packets(peers),
             is_cut_off: self.is_cut_off,
+            has_flawed_path: self.soundness < Soundness::Flawless,
+            has_unsound_path: self.soundness < Soundness::Sound,
             effort: self.effort.map(|effort| (effort, self.mean_stall)),
             peers_effort: busiest_effort(peers),
         }
@@ -217,7 +237,9 @@ impl SelfCheck {
             efforts.any(|theirs| own.effort.zip(theirs).is_some_and(|(a, b)| is_slower(a, b)));
         let peers = peers.iter().map(|(_, peer)| {
             let is_recent = now - peer.heard_at < DELAY_BELIEVED_FOR;
-            let bucket_delay = if is_recent { peer.signs.bucket_delay } else { own.bucket_delay };
+            // If some of a store's replies are slow, a median is quick or slow by chance.
+            let counts = is_recent && !peer.signs.has_unsound_path;
+            let bucket_delay = if counts { peer.signs.bucket_delay } else { own.bucket_delay };
             Signs { bucket_delay, ..peer.signs }
         });
         let may_withdraw = own.is_withdrawn || peers.clone().all(|peer| !peer.is_withdrawn);
@@ -230,7 +252,8 @@ impl SelfCheck {
         self.ailing_since = (verdict > Verdict::Work).then(|| self.ailing_since.unwrap_or(now));
         let is_only_slow = is_slow && verdict == Verdict::Withdraw;
         let min_ailing = if is_only_slow { MIN_AILING_IF_SLOW } else { MIN_AILING };
-        if self.ailing_since.is_none_or(|since| now - since < min_ailing) {
+        let is_unproved = self.awaits_trial && verdict == Verdict::Resign && !is_in_black_hole;
+        if is_unproved || self.ailing_since.is_none_or(|since| now - since < min_ailing) {
             verdict = Verdict::Work;
         } else if !has_weight {
             if !own.is_withdrawn {
@@ -256,7 +279,8 @@ fn compare(own: Signs, peer: Signs) -> Verdict {
         Verdict::Work
     } else if own.is_bucket_failing {
         Verdict::Resign
-    } else if own.lacks_cpu || peer.lacks_cpu {
+    } else if own.lacks_cpu || peer.lacks_cpu || own.is_cut_off {
+        // One that is cut off could hand nothing over. Whoever can take its place evicts it.
         Verdict::Work
     } else if is_longer(own.bucket_delay, peer.bucket_delay, MAX_BUCKET_DELAY)
         || is_longer(own.round_trip, peer.round_trip, MAX_ROUND_TRIP)
@@ -289,6 +313,8 @@ mod tests {
         bucket_delay: ms(150),
         is_bucket_failing: false,
         is_cut_off: false,
+        has_flawed_path: false,
+        has_unsound_path: false,
         round_trip: ms(1),
         lacks_cpu: false,
         is_withdrawn: false,

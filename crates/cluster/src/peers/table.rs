@@ -282,8 +282,17 @@ impl PeerTable {
         let (Some(me), None) = (self.me, health.reach.cut_off_for) else { return Vec::new() };
         let has_failed = |(it, peer): &(&Incarnation, &Peer)| {
             peer.liveness.has_failed(self.ring.len(), me > **it, health)
+                || peer
+                    .liveness
+                    .is_cut_off_alone(health, || self.others_reach_bucket(**it, health.now))
         };
         self.peers.iter().filter(has_failed).map(|(&incarnation, _)| incarnation).collect()
+    }
+
+    /// Whether a peer beside `suspect` has just said that its path to the bucket is flawless, and none that it is not.
+    fn others_reach_bucket(&self, suspect: Incarnation, now: Instant) -> bool {
+        let others = self.peers.iter().filter(|(it, _)| **it != suspect);
+        others.filter_map(|(_, peer)| peer.vitals?.has_flawless_path(now)).min() == Some(true)
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! If so, this process counts as failing, however well its other requests fare, and so
 //! [gives way](crate::peers::self_check). It does until it passes that [`Trial`] itself.
+//! Even one whose requests all fail asks a peer first, since an idle peer does not know whether it shares the trouble.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,15 +18,35 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const PEERS_LIMIT: Duration = Duration::from_secs(3);
 
 pub(super) async fn run(shared: Arc<Shared>) {
-    let Shared { host, bucket, .. } = &*shared;
+    futures::join!(try_failing_path(&shared), try_failed_calls(&shared));
+}
+
+async fn try_failing_path(shared: &Shared) {
+    let Shared { host, bucket, .. } = shared;
     loop {
         host.sleep(INTERVAL).await;
-        // A process whose requests all fail needs no trial to know it, until some of them pass again.
-        if bucket.health().is_failing {
+        let is_known = shared.lock().0.is_failing_alone;
+        let Some(trial) = bucket.trial_of_failing_path().filter(|_| !is_known) else { continue };
+        if Box::pin(passes_on_a_peer(shared, &trial)).await {
+            // An outage that has just ended for all would look the same, and it may end a little later here.
+            host.sleep(INTERVAL).await;
+            let is_failing_alone = Box::pin(bucket.fails_every_time(&trial)).await;
+            shared.lock().0.is_failing_alone = is_failing_alone;
+        }
+    }
+}
+
+async fn try_failed_calls(shared: &Shared) {
+    let Shared { host, bucket, .. } = shared;
+    loop {
+        host.sleep(INTERVAL).await;
+        // There is then nothing more to find out.
+        let is_known = shared.lock().0.is_failing_alone;
+        if is_known || shared.is_in_outage() {
             continue;
         }
         let Some(trial) = bucket.take_trial() else { continue };
-        if Box::pin(fails_only_here(&shared, &trial)).await {
+        if Box::pin(fails_only_here(shared, &trial)).await {
             tracing::warn!(?trial, "a request to the bucket fails here, and not on a peer");
             shared.lock().0.self_check.fails_a_trial = true;
             while !Box::pin(bucket.passes(&trial)).await {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_bucket::Soundness;
 use freshet_cache::Residency;
 use freshet_cluster::View;
 use freshet_host::Instant;
@@ -83,8 +84,13 @@ pub(super) fn survey(registry: &Registry, view: &View, now: Instant) -> (Vec<Sur
             idle_from = idle_from.min(now);
         }
         let is_idle = now >= idle_from && !record.is_pinned;
-        let is_finished =
-            is_idle && (now >= idle_from + COMPACTION_LIMIT || owned.owner.is_compacted());
+        // While the bucket half works, a namespace that a client may come back to could hardly be opened again.
+        let may_close = || {
+            record.last_used.is_none() || registry.context.bucket.soundness().0 >= Soundness::Sound
+        };
+        let is_finished = is_idle
+            && may_close()
+            && (now >= idle_from + COMPACTION_LIMIT || owned.owner.is_compacted());
         let stays = staying.contains(&rank);
         let recency = if rank >= places && !stays || is_finished || spared.contains(&rank) {
             Recency::Finished

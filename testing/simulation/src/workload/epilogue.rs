@@ -24,7 +24,7 @@ impl Workload {
             self.read_through_every_node().await;
         }
         if self.dice().chance(0.3) {
-            self.outlast_outage().await;
+            self.outlast_outage(None).await;
         }
         if self.dice().chance(0.04) {
             self.resend_late_in_the_window().await;

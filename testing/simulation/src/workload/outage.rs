@@ -1,4 +1,4 @@
-//! An outage of the bucket in a cluster that is otherwise calm, through which cached namespaces must answer.
+//! An outage of the bucket, whole or partial, in a cluster that is otherwise calm, through which cached namespaces must answer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use super::Workload;
 use crate::client::Attempt;
 use crate::reference::{Answer, Operation, Query};
-use crate::world::{Place, ms};
+use crate::world::{Brownout, Place, ms};
 
 const READ: Operation = Operation::Read(Query::All);
 /// For sponsors to be chosen, and for the moves that the faults caused to end.
@@ -22,7 +22,8 @@ const ROOMY_CACHE_BYTES: u64 = 64 << 20;
 const MAX_ATTEMPTS: usize = 3;
 
 impl Workload {
-    pub(super) async fn outlast_outage(self: &Arc<Self>) {
+    /// Without a `brownout`, the bucket is gone altogether.
+    pub(crate) async fn outlast_outage(self: &Arc<Self>, brownout: Option<Brownout>) {
         let (fleet, plan) = (&self.client.fleet, self.plan());
         let (world, mut setups) =
             (&fleet.world, plan.other_setups.iter().cloned().chain([plan.setup()]));
@@ -39,7 +40,15 @@ impl Workload {
         self.upsert_soon(self.dice().pick(&nodes), &namespace);
         sleep(self.dice().millis(0..=600)).await;
 
-        let outage = world.sever(Place::Processes, Place::Bucket);
+        let outage = brownout.is_none().then(|| world.sever(Place::Processes, Place::Bucket));
+        world.storage.set_brownout(brownout);
+        let members = || {
+            world
+                .storage
+                .roster()
+                .map(|it| Vec::from_iter(it.members.iter().map(|it| it.incarnation)))
+        };
+        let before = members();
         let end = world.now() + ms(self.dice().pick(&[6_000, 6_000, 20_000, 150_000]));
         sleep(LAST_RELEASE).await;
         let is_serving = |node: &usize| {
@@ -50,11 +59,16 @@ impl Workload {
             while world.now() < end {
                 let node = self.dice().pick(&nodes);
                 let is_answered = self.is_answered(node, &namespace).await;
-                assert!(is_answered, "in an outage, {node} never answers for `{namespace}`");
+                assert!(
+                    is_answered,
+                    "in an outage, {node} never answers for `{namespace}`: {brownout:?}"
+                );
                 sleep(self.dice().millis(0..=3_000)).await;
             }
             metrics::counter!("outages outlasted").increment(1);
         }
+        assert!(brownout.is_none() || members() == before, "a member is lost in {brownout:?}");
+        world.storage.set_brownout(None);
         drop(outage);
         self.finish_follow_ups().await;
     }

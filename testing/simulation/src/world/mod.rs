@@ -4,6 +4,7 @@
 //! so a run is a function of its seed and the code. Faults are guards: they last until dropped.
 
 mod bandwidth;
+mod brownout;
 mod customer_keys;
 mod deletions;
 mod dice;
@@ -26,6 +27,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, RngSeed};
 
 pub(crate) use self::deletions::STORE_CLOCK_TOLERANCE;
+pub use brownout::{Brownout, Harm, Traffic};
 pub use customer_keys::ReadFailure;
 pub use dice::Dice;
 pub use disk::CacheDisk;

@@ -30,7 +30,7 @@ use super::customer_keys::{CustomerKeys, ReadFailure};
 use super::deletions::{STORE_CLOCK_TOLERANCE, check_deletion_is_kept};
 use super::log::is_rubbish;
 use super::steps::{Passage, check_generation};
-use super::{Phase, Place, World, ms};
+use super::{Brownout, Phase, Place, World, ms};
 use crate::versions::{self, Versions};
 
 const LISTING_SLOWNESS: u32 = 10;
@@ -113,6 +113,7 @@ pub struct Storage {
     /// The addresses whose endpoints lead to another store.
     elsewhere: Mutex<BTreeMap<usize, Arc<MemoryStore>>>,
     weather: Mutex<Weather>,
+    brownout: Mutex<Option<Brownout>>,
     requests: Mutex<Vec<Request>>,
     /// By the address of the process that read them.
     downloaded_bytes: Mutex<BTreeMap<usize, usize>>,
@@ -179,6 +180,7 @@ impl Default for Storage {
             objects: Arc::default(),
             elsewhere: Mutex::default(),
             weather,
+            brownout: Mutex::default(),
             requests: Mutex::default(),
             downloaded_bytes: Mutex::default(),
             past_heads: Mutex::default(),
@@ -250,6 +252,11 @@ impl Storage {
     /// Changes the bucket's conduct from now on.
     pub fn set_weather(&self, weather: Weather) {
         *self.weather.lock() = weather;
+    }
+
+    /// Begins a brownout on top of the weather, or ends it.
+    pub fn set_brownout(&self, brownout: Option<Brownout>) {
+        *self.brownout.lock() = brownout;
     }
 
     /// Another store, which holds what this one does at this moment.
@@ -393,6 +400,8 @@ struct Trip {
     passage: Passage,
     body_bytes: usize,
     legs: [Duration; 2],
+    /// What a brownout answers it with.
+    failure: Option<StoreError>,
 }
 
 #[derive(Clone)]
@@ -429,7 +438,13 @@ impl Connection {
         if self.happens(|weather| weather.slow) {
             legs[dice.pick(&[0, 1])] += dice.millis(0..=LONGEST_SLOW_LEG.as_millis() as u64);
         }
+        let brownout = *world.storage.brownout.lock();
+        let harm = brownout.map(|it| it.strike(dice, (self.address, verb, key))).transpose();
+        if let Ok(Some(delay)) = harm {
+            legs[dice.pick(&[0, 1])] += delay;
+        }
         Trip {
+            failure: harm.err(),
             passage: world.classify(self.address, verb, key, body),
             body_bytes: body.len(),
             legs,
@@ -438,7 +453,7 @@ impl Connection {
 
     async fn round_trip<T>(
         &self,
-        Trip { passage, body_bytes, legs: [outward, homeward] }: Trip,
+        Trip { passage, body_bytes, legs: [outward, homeward], failure }: Trip,
         apply: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
         self.world.transfer(self.address, body_bytes, drop).await;
@@ -450,7 +465,10 @@ impl Connection {
         }
         let is_unavailable = !self.world.pass(&passage, Phase::Before).await
             || self.happens(|weather| weather.unavailable);
-        let outcome = if is_unavailable { Err(failed("503")) } else { apply.await };
+        let outcome = match failure.or_else(|| is_unavailable.then(|| failed("503"))) {
+            Some(failure) => Err(failure),
+            None => apply.await,
+        };
         let is_heard = self.world.pass(&passage, Phase::After).await;
         sleep(homeward).await;
         self.world.network.cross(Place::Bucket, self.place()).await;

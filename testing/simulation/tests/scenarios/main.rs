@@ -9,6 +9,7 @@ mod backup_races;
 mod backup_stores;
 mod backups;
 mod bodies;
+mod brownouts;
 mod caches;
 mod cheap_openings;
 mod clocks;

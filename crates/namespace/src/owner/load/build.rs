@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_bucket::Soundness;
 use freshet_host::{Backoff, Task};
 use freshet_model::request::LoadRefusal;
 use freshet_model::{Affected, Error, Properties, Schema, WriteOutcome};
@@ -216,7 +217,8 @@ impl Site {
         // Damage is read twice, in case it came about on the way.
         let goes_on = |error: &Error, number| may_pass(error) || number == 1;
         let attempt = |number: u32| Box::pin(attempt(number.min(MAX_TIMEOUT_FACTOR)));
-        let is_in_outage = || context.cluster.is_in_outage();
+        let is_in_outage =
+            || context.cluster.is_in_outage() || context.bucket.soundness().0 == Soundness::Unsound;
         let result = tokio::select! {
             biased;
             // A later owner could publish none of it, since the names are of this epoch.
