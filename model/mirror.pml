@@ -6,6 +6,7 @@
  *   Commit. An owner PUTs an entry under both keys, if absent. It acknowledges it once it has seen
  *     both hold it, like all before it, and a roll call has then shown that it is not fenced.
  *   Replay. A slot counts if either key holds an entry. An empty key is filled from the other.
+ *   Put back. An heir that has an entry in memory stores it again if both keys are empty. That is one more late PUT.
  *   Spare. An entry with a seal beside it is copied to a third key, which is read only before a recorded end.
  *   Seal. An epoch ends at the first slot in which both keys are taken and neither holds an entry.
  *   Record. A successor saves that end in the head before it serves, or tells the floor. A recorded end is final.

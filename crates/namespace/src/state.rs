@@ -25,6 +25,7 @@ use futures::future::try_join_all;
 
 use crate::context::Context;
 use crate::loader::Loader;
+use crate::owner::inherited_keys::OtherFields;
 use crate::purge_times::purge_times;
 use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
 use crate::warming::load_built;
@@ -119,6 +120,7 @@ pub struct TailEntry {
     pub(crate) receipts: Arc<[Receipt]>,
     /// See [`Entry::old_checksum`].
     pub(crate) old_checksum: Option<u32>,
+    pub(crate) other_fields: OtherFields,
 }
 
 /// A namespace at one place in its log.
@@ -374,6 +376,7 @@ impl TailEntry {
             written_at: entry.written_at,
             receipts: receipts[..].into(),
             old_checksum: entry.old_checksum,
+            other_fields: OtherFields::of(entry),
         }
     }
 }

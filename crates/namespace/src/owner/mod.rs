@@ -14,7 +14,7 @@ pub(crate) mod ending;
 pub(crate) mod fence;
 pub(crate) mod head_change;
 pub(crate) mod index;
-mod inherited_keys;
+pub(crate) mod inherited_keys;
 pub(crate) mod leaving;
 mod live_keys;
 pub(crate) mod load;
@@ -115,8 +115,7 @@ impl Owner {
 
     /// Call it if the replica was a follower's, so that no replay has looked at the keys of its tail.
     pub fn check_inherited_keys(&self) {
-        let check = inherited_keys::check(self.tenure.clone(), self.collector.clone());
-        self.tenure.context.host.detach(check);
+        inherited_keys::start(self.tenure.clone(), self.collector.clone());
     }
 
     /// Spares the first change its read of the receipts.

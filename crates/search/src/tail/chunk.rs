@@ -78,6 +78,11 @@ impl Chunk {
         &self.0.documents
     }
 
+    /// A copy of the changes that it was made from.
+    pub fn changes(&self) -> Changes {
+        Changes { upserts: self.0.documents.clone(), deletes: self.0.deletes.clone() }
+    }
+
     pub(crate) fn rows(&self) -> u32 {
         self.0.documents.len() as u32
     }

@@ -25,7 +25,8 @@ pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, ends_too_soon};
 pub use room::{Room, short_of_memory};
 pub(crate) use slot::{CONCURRENT_ENTRY_READS, Reading, Slots};
 pub use slot::{
-    Lineage, Measured, has_any_key, has_lost_key, holds_entry, is_filled, lost_entry, read_entries,
-    read_entry_within, read_record, read_record_within, restore_key, seal,
+    Lineage, Loss, Measured, find_loss, has_any_key, holds_entry, is_filled, lost_entry,
+    read_entries, read_entry_within, read_record, read_record_within, restore_entry, restore_key,
+    seal,
 };
 pub use walk::{Ends, Holding, Visitor, walk};

@@ -338,16 +338,49 @@ pub async fn is_filled(bucket: &Bucket, name: &Name, position: Position) -> Resu
 
 /// As [`is_filled`], for a slot that almost certainly is. It reads the second key only if the first is empty.
 pub async fn has_any_key(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
-    let first = peek(bucket, &Side::Primary.key(name, position), 1).await?;
-    Ok(first.is_some() || is_filled(bucket, name, position).await?)
+    let has_first = match bucket.has(&Side::Primary.key(name, position)).await {
+        Err(error) if error.is_key_refused => true,
+        has_first => has_first.map_err(unreachable)?,
+    };
+    Ok(has_first || is_filled(bucket, name, position).await?)
 }
 
-/// Whether one of the two keys of a committed entry is empty.
-pub async fn has_lost_key(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
-    Ok(matches!(start_sizes(bucket, name, position).await?[..], [only] if only > SEAL_BYTES))
+/// What the bucket has lost of a committed entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// The other still holds it.
+    OneKey,
+    /// Both keys are empty.
+    BothKeys,
 }
 
-/// Copies such an entry to its other key.
+/// Looks at both keys of a committed entry.
+pub async fn find_loss(
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+) -> Result<Option<Loss>, Error> {
+    Ok(match start_sizes(bucket, name, position).await?[..] {
+        [] => Some(Loss::BothKeys),
+        [only] if only > SEAL_BYTES => Some(Loss::OneKey),
+        _ => None,
+    })
+}
+
+/// Stores the `body` of a committed entry that has lost both its keys. Fails if anything else gets to both first.
+pub async fn restore_entry(
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+    body: Bytes,
+) -> Result<(), Error> {
+    metrics::counter!("freshet_log_repairs_total").increment(1);
+    let creations = Side::BOTH.map(|side| create(bucket, side.key(name, position), body.clone()));
+    let is_back = try_join_all(creations).await?.contains(&true);
+    is_back.then_some(()).ok_or_else(|| lost_entry(name, position, true))
+}
+
+/// Copies an entry that has lost one key to that key.
 pub async fn restore_key(
     host: &Host,
     bucket: &Bucket,

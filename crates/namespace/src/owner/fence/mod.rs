@@ -10,6 +10,7 @@
 
 pub(crate) mod floor_keeper;
 mod head_check;
+mod inherited_log;
 mod overlap;
 mod recent_writes;
 
@@ -22,9 +23,12 @@ use freshet_model::Error;
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Aspect, Head};
 use freshet_storage::position::Position;
+use futures::future::try_join;
 
 use self::floor_keeper::{FloorKeeper, Needed};
 use self::head_check::{HeadCheck, Owner};
+use self::inherited_log::InheritedLog;
+pub(crate) use self::inherited_log::InheritedLogCheck;
 pub use self::overlap::AskSuccessor;
 use self::overlap::Overlap;
 use crate::context::Context;
@@ -59,6 +63,8 @@ pub(crate) struct Fence {
     first_roster: RosterVersion,
     head_check: HeadCheck,
     overlap: OnceLock<Overlap>,
+    /// Unset if a replay has read it.
+    inherited_log: OnceLock<InheritedLog>,
 }
 
 impl Fence {
@@ -74,6 +80,7 @@ impl Fence {
             first_roster: replica.context().cluster.view().roster.version,
             head_check: HeadCheck::new(head, replica.first_blind_spots),
             overlap: OnceLock::new(),
+            inherited_log: OnceLock::new(),
             replica,
             end,
             floor,
@@ -121,7 +128,8 @@ impl Fence {
     pub async fn check_beside_puts(&self, previous: Option<Position>) -> Result<(), Error> {
         let recent = || recent_writes::are_there(&self.replica, &self.floor, previous);
         let recent = self.context().persist(recent);
-        let ((), are_there) = futures::try_join!(self.confirm_saved(Needed::Settings), recent)?;
+        let (saved, inherited) = (self.confirm_saved(Needed::Settings), self.confirm_inherited());
+        let ((), are_there, ()) = futures::try_join!(saved, recent, inherited)?;
         if are_there {
             return Ok(());
         }
@@ -134,6 +142,28 @@ impl Fence {
     pub fn begin_overlap(&self, ask: AskSuccessor) {
         let overlap = Overlap { began: self.context().host.now(), ask };
         assert!(self.overlap.set(overlap).is_ok(), "a tenure has one last swap");
+    }
+
+    /// From now on, no write is acknowledged until the check has passed.
+    pub fn doubt_inherited_log(&self) -> InheritedLogCheck {
+        let (log, check) = InheritedLog::new();
+        assert!(self.inherited_log.set(log).is_ok(), "a tenure inherits one log");
+        check
+    }
+
+    /// Ends the tenure, unless it is ending already.
+    pub fn end_untidily(&self) {
+        if self.replica.stop() && !self.is_in_overlap() {
+            self.end.send(Ending::Untidy);
+        }
+    }
+
+    /// No successor could replay an entry of ours if one before it were lost.
+    async fn confirm_inherited(&self) -> Result<(), Error> {
+        match self.inherited_log.get() {
+            Some(log) if !log.has_passed() => Box::pin(log.confirm()).await,
+            _ => Ok(()),
+        }
     }
 
     fn is_in_overlap(&self) -> bool {
@@ -182,7 +212,7 @@ impl Fence {
         let sent = is_checked.then(|| cluster.marks().send(self.incarnation, mark())).flatten();
         // Before the proof, this could be an entry in place of lost seals. The floor would then
         // refuse the true head, which records an earlier end.
-        self.prove_unreplaced().await?;
+        try_join(self.prove_unreplaced(), self.confirm_inherited()).await?;
         self.floor.note_log_end(end);
         let sent = sent.filter(|it| cluster.marks().rely_on(*it));
         let may_lag = sent.is_some() && self.floor.reach(Needed::Settings).await.is_ok();
@@ -268,7 +298,8 @@ impl Fence {
             self.before_reply(Aspect::Settings, ticket, deadline).await
         };
         let confirmed = async {
-            let confirmed = self.confirm_saved(Needed::LatestHead);
+            let confirmed =
+                try_join(self.confirm_saved(Needed::LatestHead), self.confirm_inherited());
             let confirmed = Box::pin(cluster.wait_for_bucket(deadline, confirmed)).await;
             confirmed.and_then(Result::ok).ok_or_else(|| unavailable(NoProof::TimedOut))
         };

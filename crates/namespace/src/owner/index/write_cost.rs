@@ -80,6 +80,7 @@ impl Namespace {
         self.segments.iter_mut().for_each(|segment| segment.live *= 1.0 - rows / ROWS);
         self.tail.push_back(TailEntry {
             old_checksum: None,
+            other_fields: Default::default(),
             text_bytes: 0,
             position: Epoch(1).start(),
             backlog_bytes: (rows * LOGGED_BYTES) as u64,

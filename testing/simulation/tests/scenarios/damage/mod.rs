@@ -8,6 +8,7 @@ mod every_object;
 mod followers;
 mod forgotten;
 mod heads;
+mod inherited;
 mod leftovers;
 mod log;
 mod marks;

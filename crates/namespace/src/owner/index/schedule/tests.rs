@@ -33,6 +33,7 @@ fn schedule() -> Schedule {
 fn tail(mebibytes: &[u64]) -> VecDeque<TailEntry> {
     let entry = |(slot, size): (usize, &u64)| TailEntry {
         old_checksum: None,
+        other_fields: Default::default(),
         position: EPOCH.start().advance(slot as u64),
         backlog_bytes: size << 20,
         text_bytes: 0,
