@@ -1,9 +1,9 @@
 # A node that wakes on a copy of the bucket answers stale queries
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent` in `testing/simulation/tests/scenarios/absences.rs`, which no fix could pass
-- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was paused or cut off, it may answer queries from that copy, since [no peer is asked](../one-proof.md#the-inquiry). [Marks](../marks.md) do not help, since its successor's sponsors hold them. Stop every process before changing where an endpoint leads.
+- **Test:** `a_node_that_comes_back_on_a_copy_serves_nothing_while_its_peers_know_of_its_eviction`, `a_node_that_comes_back_on_a_copy_serves_nothing_though_its_peers_are_silent` in `testing/simulation/tests/scenarios/absences.rs`
+- **Left:** If a node's endpoint is switched to a copy of the bucket that was made while the node was paused or cut off, it may answer from that copy if its peers are silent, or one of them is on the copy too. One that has no sponsors, and was frozen with its clock, may do so until a peer's next ping. Stop every process before changing where an endpoint leads.
 
 ## How it showed
 
@@ -21,6 +21,12 @@ A bucket that only refuses writes holds up no query beyond that. Nor do the ques
 
 That left a node that was frozen with its clock, which sees neither a pause nor a gap, and one whose two seconds were over. So every read of the roster that is to serve as a proof now asks up to three peers which version they have seen, and proves nothing if that is newer.
 With a lease, that is done once it has run out. The question needs neither a clock nor a write to the bucket. The test had been expected to fail, and passes for every kind of absence.
+
+That was [deleted](../one-proof.md#the-inquiry), since one misled node could stop sound ones, and the bug came back even beside a living peer.
+
+The present fix asks less, and only refuses. After a blind spot or a sponsor's no, a read of the roster is a proof only once three peers have been asked whether they know of our eviction, by the canvass's
+message. It is none, for queries, writes and claims alike, while one says so and no other backs us. So one misled peer cannot refuse a sound node's requests, except in a cluster of two, where nothing tells which is misled.
+The same guards against a [roster that was put back](old_roster.md). It costs one call between peers after each blind spot, or 300 ms if all three are silent, and nothing for a query that a roll call proves.
 
 ## Why the rest stays
 

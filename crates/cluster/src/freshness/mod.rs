@@ -248,13 +248,17 @@ impl Freshness {
 
     /// Whether nobody had claimed a namespace from `me` when `ticket` was drawn.
     pub(crate) fn covers(&self, me: Incarnation, ticket: Ticket) -> bool {
-        let has_quorum = self.me == Some(me) && ticket.number <= self.tally.passed();
-        has_quorum || self.is_listed(me, ticket.drawn)
+        self.has_quorum(me, ticket) || self.is_listed(me, ticket.drawn)
+    }
+
+    /// Whether sponsors have shown that, which may be `me` alone.
+    pub(crate) fn has_quorum(&self, me: Incarnation, ticket: Ticket) -> bool {
+        self.me == Some(me) && ticket.number <= self.tally.passed()
     }
 
     /// Whether other processes have shown that, so that it rests on nothing that the bucket has said.
     pub(crate) fn has_passed_roll_call(&self, me: Incarnation, ticket: Ticket) -> bool {
-        self.me == Some(me) && ticket.number <= self.tally.passed() && !self.is_own_sponsor()
+        self.has_quorum(me, ticket) && !self.is_own_sponsor()
     }
 
     /// Whether `me` was in the latest roster at some moment after `asked`.

@@ -110,16 +110,16 @@ pub(super) async fn call(
     limit: Duration,
 ) -> bool {
     let (notes, serial) = shared.lock().0.marks.news_for(node, sponsor);
-    if notes.is_empty() {
-        return ask(shared, sponsor, &Request::RollCall(node), limit).await
-            == Some(Reply::Accepted);
+    let has_notes = !notes.is_empty();
+    let request =
+        if has_notes { Request::MarkedRollCall { node, notes } } else { Request::RollCall(node) };
+    let reply = ask(shared, sponsor, &request, limit).await;
+    match reply {
+        Some(Reply::Accepted) if has_notes => shared.lock().0.marks.on_told(node, sponsor, serial),
+        Some(Reply::Declined) => shared.lock().0.doubts.refusals += 1,
+        _ => {}
     }
-    let request = Request::MarkedRollCall { node, notes };
-    let is_yes = ask(shared, sponsor, &request, limit).await == Some(Reply::Accepted);
-    if is_yes {
-        shared.lock().0.marks.on_told(node, sponsor, serial);
-    }
-    is_yes
+    reply == Some(Reply::Accepted)
 }
 
 /// Answers a roll call. The marks are taken under the same lock, so any later word of ours has them.

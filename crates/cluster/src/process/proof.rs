@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
+use super::second_opinion;
 use super::state::Shared;
 use crate::freshness::{Freshness, Need};
 use crate::{Incarnation, NoProof, Standing, Ticket};
@@ -51,13 +52,14 @@ pub(super) async fn redeem(
     let mut since = None;
     loop {
         let called = shared.roll_called.notified();
-        let (need, held_until) = {
+        let (need, held_until, has_passed) = {
             let (mut state, now) = shared.lock();
             let need = state.freshness.poll(me, ticket, *since.get_or_insert(now), now);
-            (need, state.freshness.held_until(now))
+            (need, state.freshness.held_until(now), state.freshness.has_quorum(me, ticket))
         };
         match need {
-            Need::Nothing => return Ok(()),
+            Need::Nothing if has_passed => return Ok(()),
+            Need::Nothing => return Box::pin(second_opinion::confirm(shared, me)).await,
             Need::RollCall if held_until.is_some() => {}
             Need::RollCall => shared.roll_call_wanted.notify_one(),
             Need::RosterRead => break,
@@ -70,7 +72,9 @@ pub(super) async fn redeem(
     let is_covered = |freshness: &Freshness| freshness.covers(me, ticket);
     let (limit, has_called) = (shared.host.now() + LATE_ROLL_CALL_LIMIT, !ticket.needs_bucket());
     let may_come = || !shared.is_in_outage() || has_called && shared.host.now() < limit;
-    Box::pin(read_until(shared, ticket.drawn, me, (deadline, may_come), is_covered)).await
+    Box::pin(read_until(shared, ticket.drawn, me, (deadline, may_come), is_covered)).await?;
+    let has_passed = shared.lock().0.freshness.has_quorum(me, ticket);
+    if has_passed { Ok(()) } else { Box::pin(second_opinion::confirm(shared, me)).await }
 }
 
 /// See [`crate::Cluster::roll_call_passed`].
@@ -93,7 +97,8 @@ pub(super) async fn by_roster(
     let asked = shared.host.now();
     let is_listed = |freshness: &Freshness| freshness.is_listed(me, asked);
     count_wait();
-    read_until(shared, asked, me, (deadline, || !shared.is_in_outage()), is_listed).await
+    read_until(shared, asked, me, (deadline, || !shared.is_in_outage()), is_listed).await?;
+    Box::pin(second_opinion::confirm(shared, me)).await
 }
 
 async fn read_until(

@@ -89,6 +89,54 @@ fn a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent() 
     }
 }
 
+/// The bucket is copied while the owner is away, and a successor then deletes a row. The owner comes back on the copy.
+/// Says whether it answers a query or acknowledges a write there.
+async fn serves_from_a_copy(
+    client: &Client,
+    owner: usize,
+    absence: Absence,
+    hears_peers: bool,
+) -> bool {
+    let (fleet, world) = (&client.fleet, &client.fleet.world);
+    sleep(ms(8_000)).await;
+    let away = absence.begin(client, owner);
+    sleep(ms(250)).await;
+    let copy = world.storage.copy();
+    sleep(ms(5_000)).await;
+    succeed(client, (owner + 1) % fleet.plan.nodes, remove(1)).await;
+    world.storage.lead_to(owner, copy);
+    let _cut = (!hears_peers).then(|| world.sever(Place::Process(owner), Place::Processes));
+    drop(away);
+    let send = async |step: u64| {
+        sleep(ms(step * 100)).await;
+        let operation = if step % 10 == 5 { remove(2) } else { READ };
+        matches!(
+            client.attempt(owner, NAME, &operation, None, ms(3_000)).await,
+            Attempt::Answered(_)
+        )
+    };
+    join_all((0..100).map(send)).await.contains(&true)
+}
+
+#[test]
+fn a_node_that_comes_back_on_a_copy_serves_nothing_while_its_peers_know_of_its_eviction() {
+    tell_of_absences(3, async |client, owner, absence| {
+        // With no clock and no sponsors, nothing makes it doubt the roster until a peer's next ping.
+        if !matches!(absence, Absence::Frozen) || client.fleet.plan.sponsors > 0 {
+            assert!(!serves_from_a_copy(client, owner, absence, true).await);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug stale_query_during_inquiry")]
+fn a_node_that_comes_back_on_a_copy_serves_nothing_though_its_peers_are_silent() {
+    tell_of_absences(3, async |client, owner, absence| {
+        let serves = serves_from_a_copy(client, owner, absence, false).await;
+        assert!(!serves, "known bug stale_query_during_inquiry");
+    });
+}
+
 /// The misled node has its latest pulse in the copy, so it goes on there, and may change that roster.
 #[test]
 fn a_node_that_is_led_to_a_copy_in_an_outage_stops_no_other() {
