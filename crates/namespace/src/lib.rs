@@ -21,6 +21,7 @@ mod holds;
 mod inline_budget;
 mod load_turns;
 mod loader;
+mod other_fields;
 mod owner;
 mod parts;
 mod pins;

@@ -25,7 +25,7 @@ use futures::future::try_join_all;
 
 use crate::context::Context;
 use crate::loader::Loader;
-use crate::owner::inherited_keys::OtherFields;
+use crate::other_fields::OtherFields;
 use crate::purge_times::purge_times;
 use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
 use crate::warming::load_built;

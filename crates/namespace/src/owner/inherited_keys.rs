@@ -6,18 +6,15 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_host::Lane;
-use freshet_model::{Changes, Error, Schema};
+use freshet_model::{Changes, Error};
 use freshet_storage::features::FORMAT_8;
-use freshet_storage::head::claims::Stamp;
 use freshet_storage::log::{
-    Entry, Loss, NameHash, Record, SEAL_BYTES, find_loss, has_any_key, lost_entry, restore_entry,
-    restore_key,
+    Entry, Loss, Record, SEAL_BYTES, find_loss, has_any_key, lost_entry, restore_entry, restore_key,
 };
 use freshet_storage::paths::Side;
 use freshet_storage::position::{Position, Slot};
@@ -28,6 +25,7 @@ use tokio::sync::Mutex;
 use super::collect::Collector;
 use super::fence::InheritedLogCheck;
 use super::tenure::Tenure;
+use crate::other_fields::OtherFields;
 use crate::state::{State, TailEntry};
 
 /// Most tails are indexed by then, and need no look at their second keys.
@@ -37,23 +35,6 @@ const CHECK_AFTER: Duration = Duration::from_secs(5);
 const ENTRIES_IN_A_HURRY: usize = 64;
 const KEYS_PER_PAGE: usize = 1000;
 const ENTRIES_AT_LEISURE: usize = 8;
-
-/// What an [`Entry`] has beside all that the tail keeps for other reasons.
-#[derive(Clone, Default)]
-pub(crate) struct OtherFields {
-    committed: u64,
-    schema: Option<Arc<Schema>>,
-    null_bytes: Option<NonZeroU64>,
-    namespace: Option<NameHash>,
-    claim: Option<Stamp>,
-}
-
-impl OtherFields {
-    pub fn of(entry: &Entry) -> Self {
-        let Entry { committed, null_bytes, namespace, claim, .. } = *entry;
-        Self { committed: committed.0, schema: entry.schema.clone(), null_bytes, namespace, claim }
-    }
-}
 
 fn rebuild(entry: TailEntry, changes: Changes) -> Entry {
     let TailEntry { position, written_at, receipts, old_checksum, other_fields, .. } = entry;

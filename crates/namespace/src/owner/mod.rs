@@ -14,7 +14,7 @@ pub(crate) mod ending;
 pub(crate) mod fence;
 pub(crate) mod head_change;
 pub(crate) mod index;
-pub(crate) mod inherited_keys;
+mod inherited_keys;
 pub(crate) mod leaving;
 mod live_keys;
 pub(crate) mod load;
