@@ -19,6 +19,7 @@ writes have failed for 3 s, and from when the trial of a write fails until it pa
 | Withdrawing for a slow path | Only beside a peer whose path is sound |
 | Resigning for a failing path | Only once a peer has passed the same request eight times of eight |
 | Giving up a write, and with it the namespace | After two minutes by the clock |
+| Publishing a new segment that is not cached yet | After the usual few seconds, by the clock |
 | Counting the attempt of a load's job, or closing an idle namespace | Only while sound |
 
 A key's lease, the age of the roster and the canvass protect answers, and stay on the real clock. No quorum changed. The models let anybody be evicted at any time, so none of this is in them.
@@ -39,6 +40,10 @@ The chances are by arithmetic, for requests that fail independently with the wor
 
 Two first forms failed in the simulation. A failing node resigned as soon as a peer passed, which is just what happens when an outage ends for all, so it must now fail again a second later.
 And nodes that were all cut off withdrew beside an indexer that was not, since their reads timed out and so seemed slow. A process that is cut off no longer withdraws.
+
+The same stories found a time limit that nobody had thought of. A merge is published after a few seconds even if its output is not cached yet. With half of the requests hanging, that sent warm
+queries to the bucket. That limit is on the clock now, so folds and merges wait for their download, or its failure, for as long as the path is unsound.
+It is not seen by the verdict if only *some* requests for the namespaces' data hang, while the roster is served well.
 
 ## What stays apart
 

@@ -28,6 +28,8 @@ const YOUTH: Duration = Duration::from_secs(30);
 /// cannot hold up indexing.
 const MIN_PREPARING_TIME: Duration = Duration::from_secs(5);
 const MIN_PREPARING_BYTES_PER_SECOND: u64 = 20 << 20;
+/// That time runs only while the path to the bucket is sound, which is looked at no more often than this.
+const MIN_PREPARING_STEP: Duration = Duration::from_millis(100);
 
 /// A handle on one namespace's share of the cache. Cheap to clone.
 #[derive(Clone)]
@@ -195,7 +197,15 @@ impl NamespaceCache {
             Part::ALL.iter().map(|&it| length(&segment.range(it))).fold(0, u64::saturating_add);
         let limit =
             MIN_PREPARING_TIME + Duration::from_secs(bytes / MIN_PREPARING_BYTES_PER_SECOND);
-        host.timeout(limit + spare_time, filled).await.unwrap_or(Ok(()))
+        // In a bucket that half works, to go on without it would turn warm queries into slow or failing ones.
+        let sound_time = || self.0.tiers.bucket.soundness().1;
+        let (end, mut filled) = (sound_time() + limit + spare_time, std::pin::pin!(filled));
+        while let Some(left) = end.checked_sub(sound_time()).filter(|it| !it.is_zero()) {
+            if let Ok(outcome) = host.timeout(left.max(MIN_PREPARING_STEP), &mut filled).await {
+                return outcome;
+            }
+        }
+        Ok(())
     }
 
     /// Says that queries are expected: counts as just enough of them to pay for all the segments.
