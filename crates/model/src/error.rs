@@ -101,7 +101,7 @@ pub enum Error {
     /// write. Nothing was done, and a further resend would fare no better.
     #[error(
         "the write may or may not have been applied: the same request was applied recently, or the \
-         record of that is lost. This attempt, which changed nothing, may be \
+         record of that is lost, or it came too late. This attempt, which changed nothing, may be \
          its resend. To write it regardless, make a new call from a current SDK, or send it with \
          neither an `Idempotency-Key` nor a retry count"
     )]

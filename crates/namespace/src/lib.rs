@@ -47,7 +47,7 @@ pub use owner::Owner;
 pub use owner::collect::{Collector, Output};
 pub use owner::copy::choice::{Asker, MAX_RESEND_WAIT};
 pub use owner::copy::incoming::StagedCopy;
-pub use owner::copy::rewind::{Rewind, Source};
+pub use owner::copy::rewind::{Rewind, SnapshotId, Source};
 pub use owner::description::Description;
 pub use owner::early_receipts::EarlyReceipts;
 pub use owner::ending::Ending;
@@ -63,7 +63,7 @@ pub use parts::holder::{
     HeldPart, answer_cache_call, is_cache_call, is_handing_parts_over, wipe_caches,
 };
 pub use receipts::identity::{Identity, KeyOrigin};
-pub use receipts::presence::{ClockReading, MAX_PROBES, Presence, Probes};
+pub use receipts::presence::{ClockReading, LATE_AFTER, MAX_PROBES, Presence, Probes, Redirects};
 pub use released::Released;
 pub use replica::{Activity, Freshness, Replica, Usage};
 pub use settings::Settings;

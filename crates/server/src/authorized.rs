@@ -81,6 +81,7 @@ impl Authorized {
             was_deferred: false,
             is_token_old: false,
             starts: None,
+            snapshot: None,
             held: None,
             probes: None,
             step: None,

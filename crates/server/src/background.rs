@@ -3,7 +3,8 @@
 //! Such a copy is a [deferred](crate::deferral) change that a node fetches for its client, again and again until it
 //! has an answer. The owner first judges the start, and takes the snapshot. The node that issues the token then begins,
 //! and so does any other that is polled. All their attempts have one key, so the copy is made once, it outlives any of
-//! those nodes, and they all learn the one ending that the owner has recorded.
+//! those nodes, and they all learn the one ending that the owner has recorded. The token also has the starter's rights
+//! and the snapshot, so the copy is the same whoever polls it, and whatever was lost meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,11 +14,14 @@ use bytes::Bytes;
 use freshet_api as api;
 use freshet_governor::Tenant;
 use freshet_model::{CopyRequest, Error};
+use freshet_namespace::SnapshotId;
 use freshet_storage::receipts::RequestHash;
 use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::{Value, json};
 use tokio::sync::watch;
 
-use crate::deferral::{Deferrals, Token, finished};
+use crate::deferral::{Deferrals, Started, Token, finished};
 use crate::forward::Request;
 use crate::gzip;
 use crate::holders::MAX_CARRIED_BYTES;
@@ -72,12 +76,15 @@ impl BackgroundCopies {
         let mut copy = self.parse(&request)?;
         request.resolve_source(&mut copy);
         let mut reply = Reply::forbidden();
-        if request.grant.as_ref().is_some_and(|grant| grant.covers(&copy.source)) {
-            let (token, text) = self.deferrals.issue_carrying(&request);
+        if let Some(grant) = request.grant.clone().filter(|grant| grant.covers(&copy.source)) {
+            let mut token = self.deferrals.issue_carrying(&request);
             self.make_room(request.tenant, &token)?;
             let starts = Some(Box::new(token.key));
             reply = make(Request { starts, accepts_gzip: false, ..request.clone() }).await;
             if reply.status == 200 {
+                let snapshot = snapshot_in(&reply.body, deferred.is_some()).unwrap_or_default();
+                token.started = Some(Started::new(&grant, &copy.source, snapshot).into());
+                let text = self.deferrals.seal(&request, &token);
                 self.see_through(request, (token, &text), Some(record));
                 let started = Reply::ok(api::render_started(&text));
                 reply = if deferred.is_some() { finished(started) } else { started };
@@ -195,6 +202,18 @@ impl BackgroundCopies {
         request.id = host.random();
         Box::pin(self.router.route(&request.of_copy(token.key), arrival)).await
     }
+}
+
+/// The owner's answer to a start, which only the router reads.
+pub(crate) fn render_start(snapshot: SnapshotId) -> Vec<u8> {
+    json!({"snapshot": snapshot}).to_string().into()
+}
+
+/// Reads that, which is [wrapped](finished) if the start `was_deferred`. `None` if an earlier build gave it.
+fn snapshot_in(reply: &[u8], was_deferred: bool) -> Option<SnapshotId> {
+    let reply: Value = serde_json::from_slice(reply).ok()?;
+    let answer = if was_deferred { &reply["result"]["success"] } else { &reply };
+    SnapshotId::deserialize(answer.get("snapshot")?).ok()
 }
 
 /// Whether the copy's own failure is what `refusal` tells, and not that of an attempt to find out.

@@ -3,20 +3,25 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_model::Error;
-use freshet_namespace::{MAX_PROBES, Probes};
+use freshet_namespace::{LATE_AFTER, MAX_PROBES, Probes};
 use freshet_storage::errors::unavailable;
+use http::header::CACHE_CONTROL;
 use http::request::Parts as Head;
+use http::{HeaderValue, Response};
 
 use crate::authorized::Authorized;
-use crate::deferral::{Deferrals, Token, finished};
+use crate::deferral::{Deferrals, Token, TokenAge, fail_as_operation, finished};
+use crate::endpoint::Operation;
 use crate::forward::Request;
 use crate::holders::MAX_CARRIED_BYTES;
-use crate::identity;
+use crate::keys::Grant;
 use crate::keys::quotas::Usage;
 use crate::reply::{Reply, Resend};
-use crate::routing::{Arrival, Router};
+use crate::routing::{Arrival, Router, in_doubt};
 use crate::sender::Sender;
+use crate::{identity, origin};
 
 /// Time for TCP to send a lost probe again several times.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -55,24 +60,62 @@ impl Changes<'_> {
         Box::pin(usage.wait_to_count_request(host, grant.tenant, rate)).await
     }
 
-    /// Answers a change, or the fetch of the deferred one that has this `token`.
+    /// Answers a change, or the fetch of a deferred one.
     pub(crate) async fn make(
         self,
         mut request: Request,
-        head: &Head,
-        token: Option<&Token>,
+        (authorized, head): (&Authorized, &Head),
         (arrival, sender): (Arrival, Option<&Sender>),
     ) -> Reply {
-        if let Some(token) = token {
-            return Box::pin(self.fetch(request, token, (arrival, sender))).await;
+        if let Some(token) = &authorized.token {
+            return Box::pin(self.fetch(request, (token, head), (arrival, sender))).await;
         }
         if self.deferrals.applies_to(&request, &head.headers) {
-            return Box::pin(self.defer(&request, head)).await.unwrap_or_else(|refusal| refusal);
+            let deferred = Box::pin(self.defer(&request, head, &authorized.grant));
+            return deferred.await.unwrap_or_else(|refusal| refusal);
         }
-        self.route(&mut request, Probes::default(), (arrival, sender)).await
+        let mut known = Probes::default();
+        if request.idempotency_key.is_none() && self.deferrals.do_all_seal_calls() {
+            let is_deletion = request.operation == Operation::Delete;
+            match request.retry_count {
+                Some(_) => known.mark = origin::mark(&head.headers, is_deletion),
+                None => known.redirects = origin::redirects(head).map(Box::new),
+            }
+        }
+        self.route(&mut request, &known, (arrival, sender)).await
     }
 
-    async fn defer(self, request: &Request, head: &Head) -> Result<Reply, Reply> {
+    /// The response to a change that has got this `reply`, in the form that its client needs. `id` is random.
+    pub(crate) fn respond(
+        self,
+        reply: Reply,
+        (authorized, head): (&Authorized, &Head),
+        id: u64,
+    ) -> Response<Bytes> {
+        let (status, is_final) = (reply.status, reply.is_final);
+        let mut response = reply.into_response();
+        match &authorized.token {
+            Some(token) => {
+                response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+                if status >= 400
+                    && !token.is_polled()
+                    && identity::reads_only_operations(&head.headers)
+                {
+                    fail_as_operation(&mut response, is_final);
+                }
+            }
+            None if identity::goes_by_count(&head.headers) => {
+                origin::renew_cookie(&mut response, id)
+            }
+            None if status == 307 => {
+                origin::make_redirect_fail_unless_followed(&mut response, head)
+            }
+            None => {}
+        }
+        response
+    }
+
+    async fn defer(self, request: &Request, head: &Head, grant: &Grant) -> Result<Reply, Reply> {
         // Once this node has closed its port, only another could take the fetch.
         if request.body.len() > MAX_CARRIED_BYTES
             && self.router.is_stopping.load(Relaxed)
@@ -82,23 +125,29 @@ impl Changes<'_> {
         }
         // An SDK retries a refusal as often as its call allows, which may be more often than a fetch.
         self.router.owner.cluster.check_no_outage()?;
-        let mut holders = None;
+        let mut held = None;
         if self.deferrals.are_all_upgraded() {
             let owner = self.router.likely_owner(&request.name);
-            holders = self.router.owner.bodies.prepare_to_defer(request, owner).await?;
+            held = self.router.owner.bodies.prepare_to_defer(request, owner).await?;
         }
-        Ok(self.deferrals.accept(request, head, holders))
+        Ok(self.deferrals.accept((request, head, grant), held))
     }
 
     /// Makes the change that `token` stands for.
     async fn fetch(
         self,
         mut request: Request,
-        token: &Token,
+        (token, head): (&Token, &Head),
         (arrival, sender): (Arrival, Option<&Sender>),
     ) -> Reply {
-        let owner = &self.router.owner;
-        let token_age = Some(self.deferrals.take_up(&mut request, token).await);
+        let (owner, host) = (&self.router.owner, &self.router.owner.host);
+        let age = self.deferrals.take_up(&mut request, token).await;
+        let late_by = lateness(age, host.now() - arrival.received, head);
+        if let Some((id, key)) = token.spooled_body()
+            && let Err(error) = owner.bodies.held.recover((request.tenant, id), key).await
+        {
+            return error.into();
+        }
         // An owner without `format-8` must be sent the body.
         if let Some(holders) = request.held.take_if(|_| !self.deferrals.are_all_upgraded()) {
             let deadline = arrival.received + WAIT_FOR_ROOM;
@@ -107,11 +156,12 @@ impl Changes<'_> {
                 missing => return missing.err().unwrap_or(Error::BodyLost).into(),
             }
         }
-        let (host, known) = (&owner.host, Probes { token_age, ..Probes::default() });
+        let known = Probes { token_age: Some(age.about), late_by, ..Probes::default() };
         loop {
-            let reply = self.route(&mut request, known.clone(), (arrival, sender)).await;
+            let reply = self.route(&mut request, &known, (arrival, sender)).await;
             let pause = reply.retry_after.unwrap_or_default().max(LEAST_PAUSE);
-            if reply.status != 429 || host.now() + pause >= arrival.received + WAIT_FOR_ROOM {
+            let has_time = host.now() + pause < arrival.received + WAIT_FOR_ROOM;
+            if reply.status != 429 || reply.is_lasting || !has_time {
                 return finished(reply);
             }
             host.sleep(host.jitter(pause)).await;
@@ -122,19 +172,30 @@ impl Changes<'_> {
     async fn route(
         self,
         request: &mut Request,
-        known: Probes,
+        known: &Probes,
         (arrival, sender): (Arrival, Option<&Sender>),
     ) -> Reply {
+        let mut is_in_doubt = false;
         for passed in 0..=MAX_PROBES {
             request.probes = match sender {
-                Some(sender) => Some(Probes { readings: sender.readings(), passed, ..known }),
+                Some(it) => Some(Probes { readings: it.readings(), passed, ..known.clone() }),
                 // There is no connection to probe.
-                None => (known != Probes::default())
+                None => (*known != Probes::default())
                     .then(|| Probes { passed: MAX_PROBES, ..known.clone() }),
             };
             let reply = self.router.route(request, arrival).await;
-            let (Resend::AfterProbe(reading), Some(sender)) = (reply.resend, sender) else {
-                return reply;
+            let Resend::AfterProbe(reading) = reply.resend else {
+                // A refusal promises that nothing was applied.
+                let is_settled = !is_in_doubt || reply.status == 200 || reply.is_final;
+                return if is_settled { reply } else { in_doubt() };
+            };
+            is_in_doubt |= reply.follows_doubt;
+            let sender = match (sender, known.redirects.as_deref()) {
+                (Some(sender), None) => sender,
+                // The proxy's own connection may be all that the owner doubts.
+                (Some(sender), Some(_)) if passed == 0 => sender,
+                (_, Some(redirects)) => return origin::redirect(*redirects, reading),
+                (None, None) => break,
             };
             metrics::counter!("freshet_connection_probes_total").increment(1);
             let probe =
@@ -143,6 +204,14 @@ impl Changes<'_> {
                 break;
             }
         }
-        Error::MayBeAbandoned.into()
+        if is_in_doubt { in_doubt() } else { Error::MayBeAbandoned.into() }
     }
+}
+
+/// The least age of a token when its fetch arrived, `elapsed` ago, if its SDK may have given up the call by then.
+fn lateness(age: TokenAge, elapsed: Duration, fetch: &Head) -> Option<Duration> {
+    let at_arrival = age.about.saturating_sub(age.error + elapsed);
+    // TypeScript's SDK rounds its timeout down to whole seconds.
+    let timeout = identity::timeout(&fetch.headers).unwrap_or(LATE_AFTER);
+    (at_arrival > timeout.clamp(LEAST_PAUSE, LATE_AFTER)).then_some(at_arrival)
 }

@@ -31,6 +31,9 @@ pub(crate) struct Facts {
     /// Whether the owner has counted the bytes written. One of an earlier build leaves that to the router.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_charged: bool,
+    /// Whether it is a step of a bulk load, whose answer no receipt may repeat.
+    #[serde(skip)]
+    pub(crate) is_load_step: bool,
 }
 
 /// A query's stages, the bytes that it searched, what it returned, and the commit stamp of the last write
@@ -51,6 +54,9 @@ pub(crate) struct Details {
     /// It asks to delete rows, or to drop an attribute.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) removes: bool,
+    /// It was answered from its receipt alone, which does not show all that it asked for.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) from_receipt: bool,
     /// What a copy is made from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) source: Option<Name>,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_cluster::{Incarnation, Rpc, Service, Wire};
 use freshet_model::{CopyRequest, Error, Metadata, Name};
-use freshet_namespace::{Failure, PartCall, Probes, QueryText};
+use freshet_namespace::{Failure, PartCall, Probes, QueryText, SnapshotId};
 use freshet_storage::receipts::RequestHash;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +46,9 @@ pub(crate) struct Request {
     /// Set if it only starts a copy in the background, to the key of that copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) starts: Option<Box<RequestHash>>,
+    /// Set for an attempt at such a copy, to the snapshot that it was started with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) snapshot: Option<Box<SnapshotId>>,
     /// For a fetch, that of the attempt which was deferred.
     pub(crate) retry_count: Option<u8>,
     /// Set for the fetch of a deferred change whose body does not travel with it.
@@ -88,6 +91,7 @@ impl Request {
             was_deferred: false,
             is_token_old: false,
             starts: None,
+            snapshot: None,
             retry_count: None,
             held: None,
             probes: None,
@@ -120,6 +124,7 @@ impl Request {
             grant: None,
             billed_key: None,
             starts: None,
+            snapshot: None,
             held: None,
             probes: None,
             step: None,
@@ -286,7 +291,7 @@ impl From<Failure> for Outcome {
         match failure {
             Failure::Elsewhere(owner) => Self::Elsewhere(owner),
             Failure::Error(error) => error.into(),
-            Failure::Lasting(error) => Self::Replied(error.into()),
+            Failure::Lasting(error) => Self::Replied(Reply { is_lasting: true, ..error.into() }),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! The headers by which the attempts at one change are recognised, and the hashes made of them.
 
+use std::time::Duration;
+
 use freshet_cluster::{Cluster, FORMAT_8};
 use freshet_host::{Host, Lane};
 use freshet_namespace::{Identity, KeyOrigin};
@@ -20,6 +22,11 @@ const RETRY_COUNT: HeaderName = HeaderName::from_static("x-stainless-retry-count
 const PREFER: HeaderName = HeaderName::from_static("prefer");
 const VERSION: HeaderName = HeaderName::from_static("x-stainless-package-version");
 const LANGUAGE: HeaderName = HeaderName::from_static("x-stainless-lang");
+/// The seconds for which an SDK waits for the reply, under either name.
+const TIMEOUTS: [&str; 2] = ["x-stainless-read-timeout", "x-stainless-timeout"];
+/// The first release of each SDK that fetches a 202's `Location`. An older one has the preference from someone else.
+const FIRST_TO_FETCH: [(&str, [u32; 2]); 3] =
+    [("python", [2, 2]), ("js", [2, 2]), ("java", [2, 1])];
 
 /// The hash of the request's idempotency key, if it has one.
 pub(crate) fn idempotency_key(headers: &HeaderMap) -> Option<RequestHash> {
@@ -50,11 +57,47 @@ pub(crate) fn asks_to_be_deferred(headers: &HeaderMap) -> bool {
     !has_key(headers)
         && headers.contains_key(RETRY_COUNT)
         && headers.get(PREFER).is_some_and(|value| value == RESPOND_ASYNC)
+        && !is_too_old_to_fetch(headers)
+}
+
+fn is_too_old_to_fetch(headers: &HeaderMap) -> bool {
+    let release = || {
+        let mut numbers = headers.get(VERSION)?.to_str().ok()?.split('.');
+        Some([numbers.next()?.parse::<u32>().ok()?, numbers.next()?.parse().ok()?])
+    };
+    let first = FIRST_TO_FETCH.iter().find(|(language, _)| is_in(language, headers));
+    first.is_some_and(|(_, first)| release().is_some_and(|it| it < *first))
+}
+
+fn is_in(language: &str, headers: &HeaderMap) -> bool {
+    headers.get(LANGUAGE).is_some_and(|value| value == language)
+}
+
+/// Whether it is from an SDK that sends back the cookies that it is given.
+pub(crate) fn keeps_cookies(headers: &HeaderMap) -> bool {
+    is_in("python", headers)
+}
+
+/// Whether it is from the SDK that never looks at the status of a fetch. The others do, and their users then get the
+/// refusal's headers too.
+pub(crate) fn reads_only_operations(headers: &HeaderMap) -> bool {
+    is_in("java", headers)
+}
+
+/// For how long its SDK waits for the reply, if it says.
+pub(crate) fn timeout(headers: &HeaderMap) -> Option<Duration> {
+    let seconds = TIMEOUTS.iter().find_map(|name| headers.get(*name))?.to_str().ok()?;
+    Duration::try_from_secs_f64(seconds.parse().ok()?).ok()
+}
+
+/// Whether only its retry counts hold its call together.
+pub(crate) fn goes_by_count(headers: &HeaderMap) -> bool {
+    retry_count(headers).is_some() && !has_key(headers) && !asks_to_be_deferred(headers)
 }
 
 /// Whether this is the first attempt of a call that only its retry counts hold together.
 pub(crate) fn is_first_by_count(headers: &HeaderMap) -> bool {
-    retry_count(headers) == Some(0) && !has_key(headers) && !asks_to_be_deferred(headers)
+    retry_count(headers) == Some(0) && goes_by_count(headers)
 }
 
 fn has_key(headers: &HeaderMap) -> bool {
@@ -63,7 +106,7 @@ fn has_key(headers: &HeaderMap) -> bool {
 
 /// Whether the client appends a relative address to its base URL, and not to that of its request.
 pub(crate) fn resolves_from_base(headers: &HeaderMap) -> bool {
-    headers.get(LANGUAGE).is_some_and(|value| value == "python")
+    is_in("python", headers)
         && headers.get(VERSION).is_some_and(|value| value.as_bytes().starts_with(b"2.2."))
 }
 
@@ -82,6 +125,7 @@ pub(crate) async fn of(host: &Host, cluster: &Cluster, request: &Request) -> Ide
                 request: hash().await,
                 retry_count,
                 may_be_copied: request.operation == Operation::Delete,
+                mark: request.probes.as_ref().and_then(|it| it.mark),
             },
             None => Identity::Plain { request: alias(hash().await) },
         };

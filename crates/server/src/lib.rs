@@ -43,6 +43,7 @@ mod models;
 pub mod net;
 mod node;
 mod operations;
+mod origin;
 mod packed;
 mod records;
 mod reply;

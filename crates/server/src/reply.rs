@@ -32,6 +32,12 @@ pub(crate) struct Reply {
     /// Whatever the status says, the SDKs must not send the request again by themselves.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_final: bool,
+    /// Only the client may send the request again, since each attempt may cost a model's calls.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_lasting: bool,
+    /// It asks for a probe, and an earlier attempt of the router's may have been applied.
+    #[serde(skip)]
+    pub(crate) follows_doubt: bool,
     #[serde(default, skip_serializing_if = "Resend::is_unstated")]
     pub(crate) resend: Resend,
     /// Set if it refuses a query only for want of a model, to what [`Error::NeedsModels`] holds.
@@ -40,7 +46,7 @@ pub(crate) struct Reply {
     /// For the router's record of the request.
     #[serde(default, skip_serializing_if = "Facts::is_empty")]
     pub(crate) facts: Facts,
-    /// Where the client is to fetch its answer, if its change was [deferred](crate::deferral).
+    /// Where the client is to fetch its answer, if its change was [deferred](crate::deferral), or to send that again.
     #[serde(skip)]
     pub(crate) location: Option<Box<str>>,
     /// The body counts against its key's memory on this node, for as long as it lives.
@@ -88,6 +94,8 @@ impl Reply {
             gzipped: false,
             news: None,
             is_final: false,
+            is_lasting: false,
+            follows_doubt: false,
             resend: Resend::Unstated,
             wants: None,
             facts: Facts::default(),
@@ -133,6 +141,8 @@ impl Reply {
         }
         if let Some(location) = self.location.and_then(|it| HeaderValue::from_str(&it).ok()) {
             headers.insert(LOCATION, location);
+        }
+        if status == StatusCode::ACCEPTED {
             headers.insert(PREFERENCE_APPLIED, HeaderValue::from_static(RESPOND_ASYNC));
         }
         if status == StatusCode::UNAUTHORIZED {

@@ -222,6 +222,7 @@ impl NodeArguments {
         let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport, models };
         let node = Node::start(parts, settings).await?;
         node.keep_records(records);
+        self.cache_dir.iter().for_each(|it| node.spool_bodies_in(it.join("freshet-bodies")));
         host.detach(vital::finite_task("old versions", versions));
         host.detach(vital::task(
             "memory watch",

@@ -15,6 +15,7 @@ mod caches;
 mod collection;
 mod connections;
 mod customer_keys;
+mod deferred_calls;
 mod dev_command;
 mod doctor;
 mod durability;

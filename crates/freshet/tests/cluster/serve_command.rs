@@ -91,6 +91,20 @@ fn row(id: u64) -> Value {
 }
 
 #[tokio::test]
+async fn a_deferred_body_outlasts_a_kill_and_then_leaves_no_file() {
+    let folder = Folder::new();
+    let Running { mut child, client, .. } = serve(folder.0.path(), "data").await;
+    let write = json!({"upsert_rows": [{"id": 1, "note": "privileged ".repeat(300)}]});
+    let address = crate::deferred_calls::defer(&client, "POST", "/v2/namespaces/a", &write).await;
+    child.kill().await.unwrap();
+    let again = serve(folder.0.path(), "data").await;
+    settled(async || again.client.get(&address).await).await.ok().unwrap();
+    assert_eq!(again.ids("a").await, [1]);
+    let spool = folder.0.path().join("data/cache/freshet-bodies");
+    until_true("its file is gone", async || spool.read_dir().unwrap().count() == 0).await;
+}
+
+#[tokio::test]
 async fn every_acknowledged_write_survives_kills_in_the_midst_of_writing() {
     let (folder, next_id) = (Folder::new(), AtomicU64::new(0));
     let mut acknowledged = Vec::new();

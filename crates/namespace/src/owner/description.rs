@@ -40,6 +40,9 @@ pub struct Description {
     /// An earlier build does not say.
     #[serde(default)]
     pub(crate) life: Option<LifeId>,
+    /// The commit stamp of its last change. Nor does it say that.
+    #[serde(default)]
+    pub(crate) stamp: Option<i64>,
     /// The source's own time to purge, if it was given one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) purge_within: Option<Duration>,
@@ -55,7 +58,7 @@ impl Description {
         let live = documents.into_live(&tenure.name)?;
         // A copy is no branch, so only the mark can show it to be a hold.
         properties.made_as_hold = properties.is_hold(live.created_at..=live.updated_at);
-        let (life, snapshot) = (Some(live.life()), live.snapshot);
+        let (life, stamp, snapshot) = (Some(live.life()), Some(live.updated_at), live.snapshot);
         let mut purge_times = purge_times(&snapshot, purging, ceiling, now);
         if purging.request.is_some() {
             purge_times.iter_mut().for_each(|(_, due)| *due = AT_ONCE);
@@ -71,6 +74,7 @@ impl Description {
             schema,
             properties,
             life,
+            stamp,
             purge_within: purging.within,
             created_at: None,
         })

@@ -17,6 +17,7 @@ use freshet_storage::head::digests::{DigestInfo, Digests};
 use freshet_storage::head::{Head, ReceiptsInfo};
 use freshet_storage::receipts::brief_answer::BriefAnswer;
 use freshet_storage::receipts::digest::{GAP, TRACE_BYTES, Trace, Traces, effect_in};
+use freshet_storage::receipts::encrypted_answers::refusal_alias;
 use freshet_storage::receipts::{Effect, Gap, Receipt, RequestHash};
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -186,9 +187,16 @@ async fn trace(
     deadline: Instant,
 ) -> Earlier {
     let Some(effect) = (LookUp { tenure, hashes }).run(deadline).await? else { return Ok(None) };
-    let (Identity::Keyed { key, request, .. }, Some(mut brief)) =
-        (identity, BriefAnswer::begin(effect))
-    else {
+    let Identity::Keyed { mut key, request, .. } = identity else {
+        return Ok(Some(Traced::Effect(effect)));
+    };
+    let mut first_word = Some(effect);
+    if effect == Effect::UNKNOWN {
+        // So an encrypted answer leaves it. If that was a refusal, its kind is filed apart.
+        key = refusal_alias(key);
+        first_word = (LookUp { tenure, hashes: vec![key] }).run(deadline).await?;
+    }
+    let Some(mut brief) = first_word.and_then(BriefAnswer::begin) else {
         return Ok(Some(Traced::Effect(effect)));
     };
     while let Some(hash) = brief.next_hash(key, request) {

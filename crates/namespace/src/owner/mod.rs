@@ -347,8 +347,13 @@ impl Owner {
     }
 
     /// Saves the receipt of a request that starts a copy in the background, unless the receipts refuse it.
-    pub async fn note_start(&self, call: &Call, identity: Identity) -> Result<(), Error> {
-        self.writer.note_start(call, identity).await
+    pub async fn note_start(
+        &self,
+        call: &Call,
+        identity: Identity,
+        outcome: WriteOutcome,
+    ) -> Result<WriteOutcome, Error> {
+        self.writer.note_start(call, identity, outcome).await
     }
 
     /// Deletes the namespace.

@@ -8,14 +8,16 @@
 //! - if it was applied, the same request with a higher count is *ambiguous*: it is either a resend of that attempt,
 //!   or belongs to a new call whose earlier attempts failed. It changes nothing, and gets a definite answer only if
 //!   that is right in both cases;
-//! - the same count is a new write, unless it deletes the namespace. That may be a transport's copy, so it is
-//!   ambiguous if that count was applied, and otherwise must be sent again.
+//! - the same count is a new write, unless it has the same mark, or deletes the namespace and has none. That may be a
+//!   transport's copy, so it is ambiguous if that count was applied, and otherwise must be sent again.
 //!
 //! **With neither,** a request is applied. Its receipt only says when its bytes were last answered, so that a
 //! repeat has to show its client's [presence](super::presence).
 //!
 //! While the receipts have a [gap](Receipt::gap), a client's key or count may belong to a call that was applied and
 //! forgotten, so neither changes anything.
+
+use std::time::Duration;
 
 use freshet_model::{Error, WriteOutcome};
 use freshet_storage::age::Age;
@@ -28,6 +30,9 @@ use super::table::ReceiptTable;
 
 /// The count in the receipt of a key's 424, which is beyond any that an SDK reaches.
 const NO_COUNT: u8 = u8::MAX - 1;
+
+/// A proxy copies a write while its SDK waits, which is for a minute. After that the same mark is a new client's.
+const COPIED_WITHIN: Duration = Duration::from_secs(90);
 
 /// What the bucket still records of an earlier attempt whose receipt may have expired.
 pub(crate) type Earlier = Result<Option<Traced>, Error>;
@@ -69,8 +74,21 @@ pub(super) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
                 verdict => verdict,
             }
         }
-        Identity::Numbered { request, retry_count, may_be_copied } => {
-            judge_count(table.numbered(request, now), retry_count, may_be_copied)?
+        Identity::Numbered { request, retry_count, may_be_copied, mark } => {
+            let is_suspect = may_be_copied && mark.is_none();
+            match judge_count(table.numbered(request, now), retry_count, is_suspect)? {
+                Verdict::Apply if let Some(marked) = identity.marked_request() => {
+                    let twins = table.dated(marked, now).filter(|(count, (issued, _))| {
+                        *count == retry_count && (may_be_copied || now < *issued + COPIED_WITHIN)
+                    });
+                    judge_count(
+                        twins.map(|(count, (_, effect))| (count, effect)),
+                        retry_count,
+                        true,
+                    )?
+                }
+                verdict => verdict,
+            }
         }
     };
     let has_gap = table.has_gap(now) || table.has_expired_gap(now) && identity.may_be_old();
@@ -250,7 +268,14 @@ pub(super) fn issue(
     Some(Receipt { issued: now, kind })
 }
 
-/// The same for an attempt that gets a 424. The log that cannot be read may hold an earlier answer to its key, and
+/// The second receipt of an attempt that has a mark, given its `first`.
+pub(super) fn issue_for_mark(identity: Identity, first: &Receipt) -> Option<Receipt> {
+    let Kind::Numbered { retry_count, effect, .. } = first.kind else { return None };
+    let kind = Kind::Numbered { request: identity.marked_request()?, retry_count, effect };
+    Some(Receipt { issued: first.issued, kind })
+}
+
+/// The same as [`issue`], for an attempt that gets a 424. The log that cannot be read may hold an earlier answer to its key, and
 /// that must prevail once the log is back. So this is not filed as an answer, and counts only if there is none.
 pub(super) fn issue_for_refused_key(identity: Identity, now: Age) -> Option<Receipt> {
     let (request, retry_count) = match identity {
@@ -268,8 +293,6 @@ pub(super) fn issue_for_refused_key(identity: Identity, now: Age) -> Option<Rece
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use freshet_model::Affected;
 
     use super::*;
@@ -281,7 +304,12 @@ mod tests {
     }
 
     fn numbered(retry_count: u8) -> Identity {
-        Identity::Numbered { request: RequestHash(1), retry_count, may_be_copied: false }
+        Identity::Numbered {
+            request: RequestHash(1),
+            retry_count,
+            may_be_copied: false,
+            mark: None,
+        }
     }
 
     fn keyed(request: u128) -> Identity {

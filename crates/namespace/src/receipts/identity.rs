@@ -35,6 +35,8 @@ pub enum Identity {
         retry_count: u8,
         /// Whether it is a DELETE, which HTTP lets any transport or proxy send twice, with the same count.
         may_be_copied: bool,
+        /// What a copy of this attempt would have too, and a later call would not.
+        mark: Option<u64>,
     },
 }
 
@@ -63,6 +65,12 @@ impl Identity {
         }
     }
 
+    /// The hash under which this attempt and its copies leave a second receipt, if it has a mark.
+    pub(crate) fn marked_request(self) -> Option<RequestHash> {
+        let Self::Numbered { request, mark, .. } = self else { return None };
+        Some(alias(RequestHash(request.0 ^ u128::from(mark?) << 64 ^ 1)))
+    }
+
     /// Whether its client chose that key.
     pub(crate) fn has_own_key(self) -> bool {
         matches!(self, Self::Keyed { origin: KeyOrigin::Client, .. })
@@ -76,7 +84,7 @@ impl Identity {
     /// Whether another attempt at its call may still arrive. Even an answer that changes nothing then needs a
     /// receipt, or that attempt could be applied once the namespace has moved on.
     pub fn may_be_resend(self) -> bool {
-        !matches!(self, Self::Numbered { retry_count: 0, may_be_copied: false, .. })
+        !matches!(self, Self::Numbered { retry_count: 0, may_be_copied: false, mark: None, .. })
     }
 
     /// Whether its key or its count says that it may be a resend.

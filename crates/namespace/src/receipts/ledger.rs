@@ -36,7 +36,8 @@ pub(crate) enum Place {
 pub(crate) struct Issued {
     is_key_random: bool,
     answer: Option<Receipt>,
-    description: Option<Receipt>,
+    /// That of a key's description, or of a count's mark.
+    second: Option<Receipt>,
 }
 
 impl Issued {
@@ -47,17 +48,19 @@ impl Issued {
         is_change: bool,
         now: Age,
     ) -> Self {
+        let description = answer.ok().and_then(|it| descriptions::issue(identity, it, now));
+        let answer = duplicates::issue(identity, answer, is_change, now);
         Self {
             is_key_random: matches!(identity, Identity::Keyed { is_key_random: true, .. }),
-            answer: duplicates::issue(identity, answer, is_change, now),
-            description: answer.ok().and_then(|it| descriptions::issue(identity, it, now)),
+            second: description.or_else(|| duplicates::issue_for_mark(identity, answer.as_ref()?)),
+            answer,
         }
     }
 
     /// For an attempt that gets a 424.
     pub fn for_refused_key(identity: Identity, now: Age) -> Self {
         let answer = duplicates::issue_for_refused_key(identity, now);
-        Self { is_key_random: false, answer, description: None }
+        Self { is_key_random: false, answer, second: None }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -65,11 +68,11 @@ impl Issued {
     }
 
     pub fn backlog_bytes(&self) -> u64 {
-        self.description.as_ref().map_or(0, Receipt::backlog_bytes)
+        self.second.as_ref().map_or(0, Receipt::backlog_bytes)
     }
 
     pub fn into_receipts(self) -> impl Iterator<Item = Receipt> {
-        self.answer.into_iter().chain(self.description)
+        self.answer.into_iter().chain(self.second)
     }
 }
 
@@ -95,9 +98,12 @@ impl Ledger {
         let is_key_random = issued.is_key_random;
         let encrypts = is_key_random || self.encrypts_answers;
         for receipt in issued.into_receipts() {
+            let kind = if encrypts { receipt.kind_of_refusal() } else { Vec::new() };
             let receipt = if encrypts { encrypt(receipt, is_key_random) } else { receipt };
-            self.table.remember(receipt.clone());
-            self.unsaved(place).push(receipt);
+            for receipt in [receipt].into_iter().chain(kind) {
+                self.table.remember(receipt.clone());
+                self.unsaved(place).push(receipt);
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! What an attempt says of its call is its [`identity`]. The [`ledger`] judges it by the rules for [`duplicates`],
 //! and records its [receipt](freshet_storage::receipts) in a [`table`]. A repeat that has no key must also show the
-//! [`presence`] of its client.
+//! [`presence`] of its client, and a fetch that comes late must undo none of the [`recent`] changes.
 
 mod compact_answer;
 pub(crate) mod descriptions;
@@ -12,4 +12,5 @@ pub(crate) mod identity;
 pub(crate) mod inherited;
 pub(crate) mod ledger;
 pub(crate) mod presence;
+pub(crate) mod recent;
 pub(crate) mod table;

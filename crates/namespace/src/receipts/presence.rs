@@ -8,7 +8,9 @@
 //! clock. The router probes the connection, and if that is open sends the change again with the reading.
 //! Only one clock is compared with itself, so this holds for a router that was frozen too.
 //!
-//! A proxy answers a probe in its client's place, so one that hides a hang-up defeats this.
+//! A proxy answers a probe in its client's place. So a change that shows a sign of one must also bring such a reading
+//! back in the address of a redirect, if it would undo anything. A proxy that shows no sign, and hides a hang-up,
+//! defeats this.
 
 use std::time::Duration;
 
@@ -18,6 +20,9 @@ use serde::{Deserialize, Serialize};
 
 /// A probe is out of date once its namespace has moved. A change whose client has passed this many goes through.
 pub const MAX_PROBES: u8 = 2;
+
+/// No SDK gives up a call so soon after its 202, unless it has a shorter timeout or no retries.
+pub const LATE_AFTER: Duration = Duration::from_secs(5);
 
 /// A time by one process's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +45,24 @@ pub struct Probes {
     /// If it is a fetch: how long before that its call was deferred.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token_age: Option<Duration>,
+    /// The least that this can be, if the call may have been given up by then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub late_by: Option<Duration>,
+    /// Set if it has neither a key nor a count, and came through a proxy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub redirects: Option<Box<Redirects>>,
+    /// See [`Identity::Numbered`](crate::Identity::Numbered).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mark: Option<u64>,
+}
+
+/// What a client has shown through a proxy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Redirects {
+    /// It has followed one that was made after this.
+    pub reading: Option<ClockReading>,
+    /// How many it has followed.
+    pub followed: u8,
 }
 
 /// The same, by this node's clock.
@@ -49,15 +72,23 @@ pub struct Presence {
     probes_passed: u8,
     /// If it is a fetch: when it arrived, and how old its call was by then.
     call_age: Option<(Instant, Duration)>,
+    /// If that is late: the least age of its call by then.
+    late_by: Option<Duration>,
+    /// Behind a proxy: after when the client itself has been there, and how many redirects it has followed.
+    redirected: Option<(Option<Instant>, u8)>,
 }
 
 impl Presence {
     /// What `probes` show to the process that has this id, at which a change `arrived` after its router had `waited`.
     pub fn new(probes: &Probes, process_id: u64, (arrived, waited): (Instant, Duration)) -> Self {
-        let ours = probes.readings.iter().find(|reading| reading.process_id == process_id);
-        let open_after = ours.map(|reading| Instant::after_boot(reading.elapsed));
+        let if_ours = |reading: &ClockReading| {
+            (reading.process_id == process_id).then(|| Instant::after_boot(reading.elapsed))
+        };
+        let redirects = probes.redirects.as_deref();
         Self {
-            open_after,
+            open_after: probes.readings.iter().find_map(if_ours),
+            late_by: probes.late_by.map(|age| age + waited),
+            redirected: redirects.map(|it| (it.reading.as_ref().and_then(if_ours), it.followed)),
             probes_passed: probes.passed,
             call_age: probes.token_age.map(|age| (arrived, age + waited)),
         }
@@ -72,6 +103,17 @@ impl Presence {
     pub(crate) fn check_call_is_newer(self, span: Duration, now: Instant) -> Result<(), Error> {
         let is_older = self.call_age.is_some_and(|(arrived, age)| age + (now - arrived) >= span);
         if is_older { Err(Error::Ambiguous) } else { Ok(()) }
+    }
+
+    /// If it is a fetch whose call may have been given up: the least time from that call's 202 until `now`.
+    pub(crate) fn late_age(self, now: Instant) -> Option<Duration> {
+        Some(self.late_by? + (now - self.call_age?.0))
+    }
+
+    /// Whether it came through a proxy, and its client has followed no redirect since another may have been `answered`.
+    pub(crate) fn needs_redirect(self, answered: impl FnOnce() -> Option<Instant>) -> bool {
+        let Some((there_after, followed)) = self.redirected else { return false };
+        followed < MAX_PROBES && answered().is_some_and(|it| there_after <= Some(it))
     }
 
     /// Refuses the attempt unless its client was there after another may have been `answered`.

@@ -200,8 +200,12 @@ mod tests {
         request: RequestHash(4),
         origin: KeyOrigin::Client,
     };
-    const NUMBERED: Identity =
-        Identity::Numbered { request: RequestHash(4), retry_count: 0, may_be_copied: false };
+    const NUMBERED: Identity = Identity::Numbered {
+        request: RequestHash(4),
+        retry_count: 0,
+        may_be_copied: false,
+        mark: None,
+    };
 
     #[test]
     fn a_table_that_is_full_of_keys_refuses_only_keys_until_they_expire() {

@@ -12,7 +12,8 @@ use freshet_model::{
 };
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
-    Asker, Call, Failure, Freshness, Identity, KeyOrigin, MAX_RESEND_WAIT, Source, no_longer_owner,
+    Asker, Call, Failure, Freshness, Identity, KeyOrigin, MAX_RESEND_WAIT, SnapshotId, Source,
+    no_longer_owner,
 };
 use freshet_storage::errors::unavailable;
 use freshet_storage::indexer::Indexer;
@@ -63,6 +64,8 @@ pub(super) struct Attempt<'a> {
     pub may_begin: bool,
     /// What it gets, unless the copy has ended already.
     pub refusal: Option<Error>,
+    /// The only snapshot that it may take, as far as its client has been told of one.
+    pub promised: SnapshotId,
 }
 
 pub(super) enum Staging {
@@ -71,7 +74,7 @@ pub(super) enum Staging {
     /// A snapshot that this attempt may use is staged.
     Complete(Turn),
     /// It is being staged, by a task that gives the turn back.
-    Begun(oneshot::Receiver<(Turn, Result<(), Error>)>),
+    Begun(oneshot::Receiver<(Turn, Result<(), Error>)>, SnapshotId),
 }
 
 impl<'a> Attempt<'a> {
@@ -91,7 +94,8 @@ impl<'a> Attempt<'a> {
         }
         let intent = Intent { may_claim: call.may_claim, creation, ..Intent::default() };
         let owned = registry.open(&call.name, intent, call.deadline).await?;
-        Ok(Self { registry, owned, local, call, request, identity, may_begin: true, refusal: None })
+        let (may_begin, refusal, promised) = (true, None, SnapshotId::default());
+        Ok(Self { registry, owned, local, call, request, identity, may_begin, refusal, promised })
     }
 
     /// An old token applies nothing, since its receipt may have ended. But one whose copy is under way has had none.
@@ -128,7 +132,7 @@ impl<'a> Attempt<'a> {
         match self.begin_staging().await? {
             Staging::Repeat(outcome) => Ok(ControlFlow::Break(outcome)),
             Staging::Complete(turn) => Ok(ControlFlow::Continue(turn)),
-            Staging::Begun(staged) => {
+            Staging::Begun(staged, _) => {
                 let (mut turn, staged) = staged.await.map_err(|_| no_longer_owner())?;
                 self.or_call_off(&mut turn, staged).await.map(|()| ControlFlow::Continue(turn))
             }
@@ -200,8 +204,10 @@ impl<'a> Attempt<'a> {
         self.or_call_off(&mut turn, self.check_destination(&documents, &properties)).await?;
         if let Some(snapshot) = &new {
             turn.life = snapshot.source.life().zip(snapshot.copy.clone());
+            turn.snapshot = if self.is_promised() { self.promised } else { snapshot.source.id() };
             (turn.taken_for, turn.unstaged) = (Some(self.signature()), new);
         }
+        let snapshot = turn.snapshot;
         // In its own task, which keeps the turn until it is done even if this attempt has gone.
         let (done, finished) = oneshot::channel();
         let (owned, local) = (self.owned.clone(), self.local.clone());
@@ -210,7 +216,7 @@ impl<'a> Attempt<'a> {
             let staged = stage(&owned, &mut turn, &request, &local).await;
             let _ = done.send((turn, staged));
         });
-        Ok(Staging::Begun(finished))
+        Ok(Staging::Begun(finished, snapshot))
     }
 
     /// What this attempt has in common with the others at its request.
@@ -221,7 +227,9 @@ impl<'a> Attempt<'a> {
     /// A new snapshot, or `None` if this attempt is to finish the one in `progress`.
     async fn choose_snapshot(&self, progress: &Progress) -> Result<Option<HeldSnapshot>, Error> {
         let signature = self.signature();
-        let is_alike = progress.has_snapshot() && progress.taken_for.as_ref() == Some(&signature);
+        let is_alike = progress.has_snapshot()
+            && progress.taken_for.as_ref() == Some(&signature)
+            && (!self.is_promised() || progress.snapshot == self.promised);
         let is_resend = is_alike && signature.1.is_some();
         let failures = progress.unstaged.as_ref().map_or(0, |snapshot| snapshot.failures);
         if is_resend && failures < FAILURES_BEFORE_NEW_SNAPSHOT {
@@ -245,12 +253,21 @@ impl<'a> Attempt<'a> {
         let life = progress.life.as_ref().filter(|_| {
             may_finish || !is_anonymous && progress.taken_for.as_ref() == Some(&signature)
         });
+        let is_past = self.request.as_of.is_some() || self.is_promised();
         match self.ask_source(life).await {
             Err(Error::NotFound(_)) if may_finish && (!is_anonymous || is_prompt) => Ok(None),
             // The past does not change, so what has since become too early is still right.
-            Err(Error::Invalid(_)) if may_finish && self.request.as_of.is_some() => Ok(None),
+            Err(Error::Invalid(_)) if may_finish && is_past => Ok(None),
+            Err(Error::Invalid(_)) if self.is_promised() => Err(snapshot_is_gone()),
+            Ok(held) if self.promised.life.zip(held.source.life()).is_some_and(|(a, b)| a != b) => {
+                Err(snapshot_is_gone())
+            }
             asked => asked.map(Some),
         }
+    }
+
+    fn is_promised(&self) -> bool {
+        self.promised != SnapshotId::default()
     }
 
     /// Whether it says that no attempt came before it.
@@ -267,7 +284,8 @@ impl<'a> Attempt<'a> {
             copy: id.clone(),
             takes_fallback: !self.begins_call(),
             may_be_resend: self.identity.shows_resend(),
-            as_of: self.request.as_of,
+            as_of: self.promised.stamp.or(self.request.as_of),
+            resumes: self.promised.stamp.is_some(),
             life: life.filter(|(_, copy)| Some(copy) == id.as_ref()).map(|(life, _)| *life),
         };
         let (describer, described) = ask_owner(self.registry, &source, asker).await?;
@@ -376,6 +394,12 @@ impl<'a> Attempt<'a> {
         let deadline = self.call.deadline.max(self.registry.context.host.now() + SWAP_LIMIT);
         Call { deadline, ..self.call.clone() }
     }
+}
+
+fn snapshot_is_gone() -> Error {
+    let reason = "the copy was interrupted, and its source no longer keeps the state that it began \
+                  with: nothing was copied. Starting it again would copy the source as it is now";
+    Error::Invalid(reason.into())
 }
 
 /// Stops waiting for `step` at the deadline, or in an outage. Staging goes on in its own task.

@@ -12,6 +12,8 @@
 //! Any other attempt may be a new request. It takes a snapshot of its own, and copies only the
 //! segments that are new in it.
 //!
+//! A copy in the [background] has told its client of its snapshot, so it never takes another.
+//!
 //! A resend stays with the life of the source that its call began with. If that has been deleted, it gets the restore
 //! point that the deletion left, whatever has the name by then. Once that has ended, it finishes the earlier snapshot.
 

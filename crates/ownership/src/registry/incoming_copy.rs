@@ -5,11 +5,10 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_host::{Instant, Task};
 use freshet_model::{CopyRequest, LifeId};
-use freshet_namespace::{MAX_RESEND_WAIT, Source, StagedCopy};
+use freshet_namespace::{Context, MAX_RESEND_WAIT, SnapshotId, Source, StagedCopy};
 use freshet_storage::receipts::RequestHash;
 use freshet_storage::retention::copies::CopyId;
 use parking_lot::Mutex;
@@ -34,6 +33,8 @@ pub(crate) struct Progress {
     /// The life of the source that the snapshot is of, and the copy that is held to it. A swap gives later
     /// copies other ids, even if its request is not there to clear this.
     pub life: Option<(LifeId, CopyId)>,
+    /// Which state of that life it is.
+    pub snapshot: SnapshotId,
     /// That snapshot, until all of it is staged.
     pub unstaged: Option<HeldSnapshot>,
     /// What the last staging found damaged or missing, if anything.
@@ -85,11 +86,15 @@ impl IncomingCopy {
 
     /// Abandons a copy that nobody has come back for, and says whether one is still under way.
     /// Its rows may have been deleted from the source, so attempts that hang up keep it for a limited time.
-    pub fn expire_or_is_under_way(&self, now: Instant, collect_within: Duration) -> bool {
+    pub fn expire_or_is_under_way(&self, now: Instant, context: &Context) -> bool {
         let Ok(mut progress) = self.progress.try_lock() else { return true };
-        let longest = (collect_within / 4).max(2 * MAX_RESEND_WAIT);
+        let longest = (context.settings.collect_within() / 4).max(2 * MAX_RESEND_WAIT);
         let unwanted = *progress.idle_since.get_or_insert(now) + MAX_RESEND_WAIT;
-        if unwanted.min(*progress.unchanged_since.get_or_insert(now) + longest) <= now {
+        let is_over = unwanted.min(*progress.unchanged_since.get_or_insert(now) + longest) <= now;
+        if progress.has_snapshot() && context.cluster.is_in_outage() {
+            // Its attempts are refused before they get here, and nothing could be collected anyway.
+            progress.idle_since = None;
+        } else if is_over {
             *progress = Progress::default();
         }
         progress.has_snapshot() || !progress.staged.is_empty()

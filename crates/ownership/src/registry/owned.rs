@@ -151,8 +151,8 @@ impl Owned {
         let activity = self.owner.replica().take_activity();
         let mut record = self.record.lock();
         record.add(activity, now);
-        let collect_within = self.owner.replica().context().settings.collect_within();
-        record.is_receiving_copy = self.incoming_copy.expire_or_is_under_way(now, collect_within)
+        let context = self.owner.replica().context();
+        record.is_receiving_copy = self.incoming_copy.expire_or_is_under_way(now, context)
             | self.owner.loads().expire_or_are_under_way(now);
         if record.is_receiving_copy {
             record.last_used = Some(now);

@@ -5,9 +5,11 @@
 //! deferred. If the owner received it, the other is the node that placement would choose next.
 //!
 //! A body is lost only if both processes end. One that is evicted, in a pause or a partition, is still asked for it,
-//! until the body would have expired or another process has its address.
+//! until the body would have expired or another process has its address. A node that has no peer keeps the second
+//! copy in its [spool].
 
 mod held;
+pub(crate) mod spool;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,7 +26,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
+pub(crate) use self::held::Found;
 use self::held::{Charged, HOLD_TIME, HeldBodies};
+use self::spool::FileKey;
 use crate::endpoint::Operation;
 use crate::forward::{Message, Outcome, Request};
 use crate::holders::{BodyId, Holders, MAX_CARRIED_BYTES, Offer};
@@ -93,7 +97,7 @@ impl Bodies {
         &self,
         request: &Request,
         owner: Option<Incarnation>,
-    ) -> Result<Option<Holders>, Reply> {
+    ) -> Result<Option<(Holders, Option<FileKey>)>, Reply> {
         let (me, offer) = (self.cluster.view().me, offer_of(request));
         self.check_backlog(&offer)?;
         let owner = owner.filter(|owner| Some(*owner) != me);
@@ -107,7 +111,11 @@ impl Bodies {
         self.hold_with_patience(&offer).await?;
         let spare = self.find_spare(request, node, owner).await;
         let spare = spare.inspect_err(|_| self.held.release(request.tenant, request.id))?;
-        Ok(Some(Holders { node, id: request.id, spare }))
+        let file_key = match spare {
+            Some(_) => None,
+            None => self.held.spool((request.tenant, request.id)).await,
+        };
+        Ok(Some((Holders { node, id: request.id, spare }, file_key)))
     }
 
     /// `None` only if the roster has no other node that could hold the body. While all that it has are silent,
@@ -241,6 +249,11 @@ impl Bodies {
     /// Frees both copies of a body, of so many `bytes`, whose change has been answered.
     pub(crate) fn release_body(&self, tenant: Tenant, holders: Holders, bytes: usize) {
         self.held.release(tenant, holders.id);
+        self.release_on_peers(tenant, holders, bytes);
+    }
+
+    /// Frees only the other nodes' copies.
+    pub(crate) fn release_on_peers(&self, tenant: Tenant, holders: Holders, bytes: usize) {
         for peer in self.living_peers(holders) {
             let mut unsent = self.releases.lock();
             let bodies = unsent.entry(peer).or_default();

@@ -2,8 +2,10 @@
 //!
 //! It is encrypted under the cluster's secret, and bound to one namespace and one tenant. So any node
 //! can read it, a proxy's log shows no rows, and nobody can make a GET change anything unless they
-//! have first sent the change itself.
+//! have first sent the change itself. It seals the whole call, so a fetch adds nothing to that: the fetch's own key
+//! and headers decide only whether it may.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,15 +13,17 @@ use freshet_bucket::Bucket;
 use freshet_cluster::{Cluster, Incarnation, Secret};
 use freshet_governor::Tenant;
 use freshet_host::Host;
-use freshet_model::Name;
+use freshet_model::{Name, TenantId};
+use freshet_namespace::SnapshotId;
 use freshet_storage::receipts::RequestHash;
 use http::request::Parts as Head;
 use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 
 use crate::audit_headers::REQUEST_ID;
+use crate::bodies::spool::FileKey;
 use crate::endpoint::Operation;
-use crate::keys::Grant;
+use crate::keys::{BilledKey, Grant, Quotas};
 use crate::sealing;
 
 /// An old token gets the answer that it had, if that is remembered, but begins nothing. This leaves an SDK time
@@ -27,6 +31,9 @@ use crate::sealing;
 const OLD_AFTER: Duration = Duration::from_secs(75);
 /// Nodes go on with a copy in the background by themselves, until a minute before the receipt of its key can end.
 const POLLED_OLD_AFTER: Duration = Duration::from_secs(240);
+
+/// A store tells its time in whole seconds.
+const TIME_OF_DAY_ERROR: Duration = Duration::from_secs(1);
 
 /// A change that waits to be fetched.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,8 +61,39 @@ pub(crate) struct Token {
     /// The change's headers for the audit log, which an SDK does not repeat in its fetch.
     #[serde(default)]
     pub(super) headers: Vec<(String, Bytes)>,
+    /// Whose names the change has. Earlier builds did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) space: Option<Space>,
+    /// Set for a copy in the background, which other keys may poll. Earlier builds did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) started: Option<Box<Started>>,
     pub(super) gzipped: bool,
     pub(super) body: Body,
+}
+
+/// A tenant's names, or with none the full ones.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Space {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) tenant_id: Option<TenantId>,
+}
+
+/// What every attempt at a copy in the background goes by, whoever polls it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Started {
+    pub(super) grant: Arc<Grant>,
+    pub(super) billed_key: BilledKey,
+    pub(super) snapshot: SnapshotId,
+}
+
+impl Started {
+    /// For a copy of this `snapshot` of `source`, which `grant` covers.
+    pub(crate) fn new(grant: &Grant, source: &Name, snapshot: SnapshotId) -> Self {
+        // A key may have any number of prefixes, but an address must stay short. The start has met the quotas.
+        let (prefixes, exceptions) = (vec![source.to_string()], Default::default());
+        let confined = Grant { prefixes, exceptions, quotas: Quotas::default(), ..grant.clone() };
+        Self { grant: confined.into(), billed_key: BilledKey::of(grant), snapshot }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +105,9 @@ pub(super) enum Body {
         id: u64,
         #[serde(default)]
         spare: Option<Incarnation>,
+        /// The key to its file, if it was [spooled](crate::bodies::spool). Only the token has it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        file_key: Option<FileKey>,
     },
 }
 
@@ -79,6 +120,17 @@ impl Token {
         self.is_polled()
             || self.api_key.is_none()
             || self.api_key == grant.id.map(|id| id.to_string())
+    }
+
+    /// The `grant` of a fetch, within the tenant that its change picked. An SDK does not repeat that header.
+    /// `None` if the fetch is in another.
+    pub(crate) fn narrow(&self, grant: Arc<Grant>) -> Option<Arc<Grant>> {
+        match self.space {
+            Some(Space { tenant_id }) if tenant_id != grant.tenant_id => {
+                grant.within(tenant_id?).map(Arc::new)
+            }
+            _ => Some(grant),
+        }
     }
 
     /// The `head` of a fetch, with the headers that its change had, but for an id of its own.
@@ -95,6 +147,11 @@ impl Token {
 
     pub(crate) fn has_held_body(&self) -> bool {
         matches!(self.body, Body::Held { .. })
+    }
+
+    /// The id of its body and the key to that, if that was spooled.
+    pub(crate) fn spooled_body(&self) -> Option<(u64, FileKey)> {
+        if let Body::Held { id, file_key, .. } = self.body { Some((id, file_key?)) } else { None }
     }
 
     /// Whether fetching it polls a copy in the background.
@@ -116,15 +173,24 @@ impl Token {
     }
 
     /// By its issuer's own monotonic clock. Only if that cannot be read does the bucket's time of day count.
-    pub(super) async fn age(&self, bucket: &Bucket, cluster: &Cluster) -> Duration {
+    pub(super) async fn age(&self, bucket: &Bucket, cluster: &Cluster) -> TokenAge {
         if let Some((node, issued)) = self.issuer
             && let Some(uptime) = cluster.uptime_of(node).await
         {
-            return uptime.saturating_sub(issued);
+            return TokenAge { about: uptime.saturating_sub(issued), error: Duration::ZERO };
         }
         let issued_ms = self.dated_ms.unwrap_or(self.issued_ms);
-        Duration::from_millis(bucket.time_of_day().saturating_sub(issued_ms).max(0) as u64)
+        let age_ms = bucket.time_of_day().saturating_sub(issued_ms).max(0);
+        TokenAge { about: Duration::from_millis(age_ms as u64), error: TIME_OF_DAY_ERROR }
     }
+}
+
+/// How long ago a token was issued.
+#[derive(Clone, Copy)]
+pub(crate) struct TokenAge {
+    pub(crate) about: Duration,
+    /// By how much that may be too great.
+    pub(crate) error: Duration,
 }
 
 fn purpose((name, Tenant(tenant)): Audience<'_>) -> String {

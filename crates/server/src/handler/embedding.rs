@@ -26,6 +26,11 @@ const TIME_TO_COMMIT: Duration = Duration::from_secs(5);
 /// As the model gave it, and as it is stored.
 const BYTES_PER_NUMBER: u64 = 2 * size_of::<f32>() as u64;
 
+/// Whether a key's receipt gives this `error` to every attempt.
+fn is_final(error: &Error) -> bool {
+    Refusal::of(error).is_some() || matches!(error, Error::KeyReused | Error::KeyRefused(_))
+}
+
 pub(super) struct Embedder<'a> {
     owner: &'a Owner,
     work: &'a Work<'a>,
@@ -99,10 +104,12 @@ impl<'a> Embedder<'a> {
         if Refusal::of(&error).is_some() {
             return namespaces.refuse(call, identity, error).await;
         }
-        if identity.may_be_resend()
-            && let Ok(outcome) = namespaces.recall_answer(call, identity).await
-        {
-            return Ok(outcome);
+        if identity.may_be_resend() {
+            match namespaces.recall_answer(call, identity).await {
+                Err(Failure::Error(first)) if is_final(&first) => return Err(first.into()),
+                Err(_) => {}
+                first => return first,
+            }
         }
         // Otherwise the router would try again at once, and keep a struggling model down.
         Err(Failure::Lasting(error))

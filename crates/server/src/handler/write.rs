@@ -9,13 +9,15 @@ use freshet_governor::Reservation;
 use freshet_host::{Lane, apart};
 use freshet_model::request::WriteRequest;
 use freshet_model::{CopyKind, CopyRequest, Error, Schema, WriteOutcome};
-use freshet_namespace::{Call, Failure, Identity, KeyOrigin};
+use freshet_namespace::{Call, Failure, Identity, KeyOrigin, SnapshotId};
 use freshet_ownership::Background;
 use freshet_storage::receipts::Refusal;
 
 use super::embedding::Embedder;
 use super::load::Loading;
 use super::{Owner, Work};
+use crate::background::render_start;
+use crate::bodies::Found;
 use crate::endpoint::Operation;
 use crate::facts::Facts;
 use crate::forward::Request;
@@ -43,6 +45,7 @@ impl Owner {
         facts.is_charged = payer.is_some();
         let call = &Call { held_bytes: parsed.request_bytes(), payer, ..work.call.clone() };
         if let api::Write::Load(step) = write {
+            facts.is_load_step = true;
             return apart(|| Loading { owner: self, work, call }.answer(step, facts)).await;
         }
         let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
@@ -56,6 +59,10 @@ impl Owner {
                 let copied =
                     || self.copy_in_background(work.request, (call, &copy), identity, refusal);
                 let (outcome, stamp) = apart(copied).await?;
+                if work.request.starts.is_some() {
+                    facts.details().note_outcome(&outcome);
+                    return Ok(Reply::ok(render_start(SnapshotId::of(&outcome))));
+                }
                 finished_at = Some(stamp);
                 outcome
             }
@@ -166,12 +173,13 @@ impl Owner {
     ) -> Result<Reply, Failure> {
         let Request { tenant, operation, .. } = *work.request;
         let mut memory = self.body_memory(tenant);
-        let body = match self.bodies.held.get(tenant, holders.id) {
-            Some(body) => body,
+        let (body, in_use) = match self.bodies.held.find((tenant, holders.id)) {
+            Some(Found::Answer(reply)) => return Ok(*reply),
+            Some(Found::Body(body, in_use)) => (body, Some(in_use)),
             None => {
                 let deadline = work.call.deadline.min(work.began + TIME_TO_COLLECT);
                 match self.bodies.collect_body(tenant, holders, deadline).await {
-                    Ok(Some(body)) => memory.grow_to(body.len()).map(|()| body)?,
+                    Ok(Some(body)) => memory.grow_to(body.len()).map(|()| (body, None))?,
                     Ok(None) => {
                         return self.answer_without_body(work, Error::BodyLost.into()).await;
                     }
@@ -181,13 +189,24 @@ impl Owner {
         };
         let request = &Request { body, ..work.request.clone() };
         let answer = self.change(&mut Work { request, call: work.call.clone(), ..*work }).await;
-        let is_answered = match &answer {
-            Ok(reply) => reply.is_final || !matches!(reply.status, 429 | 500..),
-            Err(failure) => matches!(failure, Failure::Error(Error::KeyRefused(_))),
-        };
-        // The reply to anything but a write takes more than a receipt, so its body stays until it expires.
-        if is_answered && operation == Operation::Write {
-            self.bodies.release_body(tenant, holders, request.body.len());
+        let (bodies, bytes) = (&self.bodies, request.body.len());
+        match &answer {
+            // The reply to anything but a write takes more than a receipt, so its body stays until it expires.
+            _ if operation != Operation::Write => {}
+            Ok(reply) if !reply.is_final && matches!(reply.status, 429 | 500..) => {}
+            Ok(reply) if reply.facts.is_load_step => {
+                if bodies.held.keep_answer((tenant, holders.id), reply) {
+                    bodies.release_on_peers(tenant, holders, bytes);
+                }
+            }
+            Ok(_) | Err(Failure::Error(Error::KeyRefused(_))) => {
+                bodies.release_body(tenant, holders, bytes);
+            }
+            // A model may be down for long, and the other holder cannot tell when the fetches have ceased.
+            Err(Failure::Lasting(_)) if in_use.is_some() => {
+                bodies.release_on_peers(tenant, holders, bytes);
+            }
+            Err(_) => {}
         }
         answer
     }
@@ -204,7 +223,9 @@ impl Owner {
         match self.namespaces.recall_answer(&work.call, self.identity(work).await).await {
             Ok(outcome) => {
                 let mut facts = Facts::default();
-                facts.details().note_outcome(&outcome);
+                let details = facts.details();
+                details.note_outcome(&outcome);
+                (details.from_receipt, details.removes) = (true, outcome.deleted.is_some());
                 let total = work.attempt.waited + (self.host.now() - work.began);
                 Ok(Reply { facts, ..Reply::ok(api::render_write(&outcome, total)) })
             }
@@ -231,7 +252,9 @@ impl Owner {
         if let Identity::Keyed { origin, .. } = &mut identity {
             *origin = KeyOrigin::Copy;
         }
-        let background = Background { starter, may_begin: !request.is_token_old, refusal };
+        let snapshot = request.snapshot.as_deref().copied().unwrap_or_default();
+        let background =
+            Background { starter, may_begin: !request.is_token_old, refusal, snapshot };
         self.namespaces.copy_in_background(call, copy, identity, background).await
     }
 

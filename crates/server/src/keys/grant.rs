@@ -229,7 +229,7 @@ impl Grant {
     }
 
     /// The same for one tenant, if it reaches them all.
-    fn within(&self, id: TenantId) -> Option<Self> {
+    pub(crate) fn within(&self, id: TenantId) -> Option<Self> {
         let (tenant_id, prefixes) = (Some(id), vec![id.prefix().into()]);
         (self.prefixes == [""]).then(|| Self { tenant_id, prefixes, ..self.clone() })
     }

@@ -3,6 +3,7 @@
 mod peers;
 mod rights;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,13 +14,12 @@ use freshet_cache::Cache;
 use freshet_cluster::{Cluster, ClusterConfig, JoinError, Transport};
 use freshet_governor::Pool;
 use freshet_host::{Host, Instant, apart};
-use freshet_model::{Error, Name, TenantId};
+use freshet_model::{Error, Name};
 use freshet_namespace::Settings;
 use freshet_ownership::Namespaces;
 use freshet_storage::lineage::marks::BucketFloors;
-use http::header::CACHE_CONTROL;
+use http::Response;
 use http::request::Parts as Head;
-use http::{HeaderValue, Response};
 
 use crate::admission::Admission;
 use crate::authorized::Authorized;
@@ -138,6 +138,11 @@ impl Node {
         self.0.records.keep(settings, bucket, self.cluster().clone());
     }
 
+    /// Has it keep in `folder` the bodies that no other node can hold, so that they outlast this process.
+    pub fn spool_bodies_in(&self, folder: PathBuf) {
+        self.owner().bodies.held.spool_in(folder);
+    }
+
     /// Its membership.
     pub fn cluster(&self) -> &Cluster {
         &self.owner().cluster
@@ -214,11 +219,13 @@ impl Node {
     pub(crate) async fn hand_over(&self) {
         self.0.router.is_stopping.store(true, Relaxed);
         let (host, deferrals) = (&self.owner().host, &self.0.deferrals);
-        let deadline = host.now() + LINGER;
-        while !deferrals.has_other_node()
-            && self.owner().bodies.held.is_any_awaited()
-            && host.now() < deadline
-        {
+        let (began, held) = (host.now(), &self.owner().bodies.held);
+        // With no other node, a change that is still at its model could be made nowhere else.
+        let is_needed = |waited| {
+            waited < LINGER && held.is_any_awaited()
+                || waited < LAST_REQUESTS_TIMEOUT && held.is_any_in_use()
+        };
+        while !deferrals.has_other_node() && is_needed(host.now() - began) {
             host.sleep(LAST_REQUESTS_POLL).await;
         }
         self.cluster().set_weight(0).await;
@@ -291,9 +298,9 @@ impl Node {
                                     self.0.background.poll(request, token, head.uri.path()).await
                                 }
                                 token => {
-                                    let make = |it| {
-                                        self.changes().make(it, head, token, (arrival, sender))
-                                    };
+                                    let asked = (&authorized, head);
+                                    let make =
+                                        |it| self.changes().make(it, asked, (arrival, sender));
                                     self.0.background.start(request, token, make, end).await
                                 }
                             }
@@ -302,7 +309,7 @@ impl Node {
                     }
                     Ok(request) if operation.changes_state() => {
                         apart(|| {
-                            self.changes().make(request, head, token.as_deref(), (arrival, sender))
+                            self.changes().make(request, (&authorized, head), (arrival, sender))
                         })
                         .await
                     }
@@ -342,14 +349,11 @@ impl Node {
         if let Some(record) = record.close(&reply, facts) {
             reply = apart(|| self.0.records.secure(record, reply)).await;
         }
-        if let Some(location) = reply.location.as_mut().filter(|_| grant.tenant_id.is_some()) {
-            *location = TenantId::remove_all_from(location).into();
-        }
-        let mut response = reply.into_response();
+        let mut response = match authorized.changes_state() {
+            true => self.changes().respond(reply, (&authorized, head), id),
+            false => reply.into_response(),
+        };
         add_request_id(&mut response, head, id);
-        if token.is_some() {
-            response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
-        }
         response
     }
 

@@ -12,24 +12,23 @@ use super::Node;
 use crate::authorized::Authorized;
 use crate::deferral::Token;
 use crate::endpoint::{Endpoint, Operation, fetched_token};
-use crate::identity;
 use crate::keys::quotas::CountedConnection;
 use crate::keys::{Access, Grant};
 use crate::reply::Reply;
+use crate::{identity, origin};
 
 impl Node {
     /// Checks all that can be checked before the body is read, the key first.
     pub(crate) fn authorize(&self, head: &Head) -> Result<Authorized, Reply> {
         let authorized = self.check_key(head)?;
-        if authorized.change() == Some(Operation::Delete)
-            && head.uri.query().is_some_and(|it| !it.is_empty())
-        {
+        let parameters = origin::own_parameters(head);
+        if authorized.change() == Some(Operation::Delete) && !parameters.is_empty() {
             let rule = "DELETE removes the whole namespace, and takes no parameters: \
                         to delete some rows, send a write with `deletes` or `delete_by_filter`";
             return Err(Error::Invalid(rule.into()).into());
         }
         if authorized.change().is_some() {
-            freshet_api::check_no_parameters(head.uri.query().unwrap_or(""))?;
+            freshet_api::check_no_parameters(parameters)?;
         }
         if self.owner().limits.requires_idempotency_key
             && authorized.changes_state()
@@ -56,7 +55,7 @@ impl Node {
                 grant => Ok(grant),
             }
         })?;
-        let grant = grant.narrowed_by(&head.headers)?;
+        let mut grant = grant.narrowed_by(&head.headers)?;
         let (method, path) = (&head.method, head.uri.path());
         let (endpoint, token) = match fetched_token(method, path, grant.tenant_id).transpose()? {
             Some((name, _)) if !grant.covers(&name) => return Err(Reply::forbidden()),
@@ -65,6 +64,7 @@ impl Node {
                 if !token.serves(&grant) {
                     return Err(Reply::forbidden());
                 }
+                grant = token.narrow(grant).ok_or_else(Reply::forbidden)?;
                 (Endpoint::Namespace(name, token.operation), Some(Box::new(token)))
             }
             None => (Endpoint::parse(method, path, grant.tenant_id)?, None),

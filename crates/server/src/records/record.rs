@@ -142,8 +142,10 @@ impl Record<'_> {
     /// The lowest level at which it is logged.
     pub(super) fn level(&self) -> AuditLevel {
         // A write whose owner has said nothing of it may have been a deletion.
-        let only_adds =
-            || self.facts.details.as_ref().is_some_and(|it| !it.removes && it.source.is_none());
+        let only_adds = || {
+            let details = self.facts.details.as_ref();
+            details.is_some_and(|it| !it.removes && !it.from_receipt && it.source.is_none())
+        };
         match self.change() {
             _ if self.is_denial() => AuditLevel::Deletions,
             // Its start was logged with a 200, whatever has become of it.

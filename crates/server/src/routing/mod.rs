@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 
 use self::deaths::{Deaths, Verdict};
 use self::peers::{Choice, Here, Peers};
-pub(crate) use self::progress::Arrival;
+pub(crate) use self::progress::{Arrival, in_doubt};
 use self::progress::{Next, Progress, QUERY_OVERRUN};
 use self::routes::{Route, Routes};
 use self::zones::Side;

@@ -9,7 +9,7 @@ use freshet_model::Error;
 use parking_lot::Mutex;
 
 use crate::forward::{Outcome, Request};
-use crate::reply::Reply;
+use crate::reply::{Reply, Resend};
 
 /// How long a read is held: several takeovers' worth.
 const READ_DEADLINE: Duration = Duration::from_secs(10);
@@ -109,6 +109,10 @@ impl Progress {
     ) -> Next {
         self.start_afresh_if_cut_short(now);
         let reason = match outcome {
+            // That is no refusal yet. Whoever probes must remember the doubt.
+            Outcome::Replied(reply @ Reply { resend: Resend::AfterProbe(_), .. }) => {
+                return Next::Reply(Reply { follows_doubt: self.unsettled, ..reply });
+            }
             // A 4xx promises that nothing was applied, which is no longer known.
             Outcome::Replied(reply) if self.unsettled && reply.status != 200 && !reply.is_final => {
                 return Next::Reply(self.give_up("the write was refused when resent".into()));
@@ -145,8 +149,13 @@ impl Progress {
     pub(super) fn give_up(&self, reason: String) -> Reply {
         if self.unsettled {
             tracing::debug!(reason, "a change ended with an unknown outcome");
-            return Error::Unsettled("the write may or may not have been applied".into()).into();
+            return in_doubt();
         }
         Error::Unavailable(reason).into()
     }
+}
+
+/// What a change is told if an attempt at it may have been applied, and no later one has found out.
+pub(crate) fn in_doubt() -> Reply {
+    Error::Unsettled("the write may or may not have been applied".into()).into()
 }

@@ -7,6 +7,7 @@
 
 use freshet_model::{Affected, Error, Name, WriteOutcome};
 
+use super::encrypted_answers::refusal_alias;
 use super::receipt::{Effect, KeptAnswer, Kind, Receipt, Refusal, RequestHash, ids_of};
 
 const DIGITS_PER_WORD: usize = 7;
@@ -49,6 +50,22 @@ impl Receipt {
             Kind::Numbered { request, effect, .. } => Vec::from_iter(Some(request).zip(effect)),
             Kind::Gap(_) => Vec::new(),
         }
+    }
+
+    /// What to save beside a refusal that is about to be encrypted, so that a digest still learns its status.
+    /// Each is one word, filed under a hash that does not give the key away.
+    pub fn kind_of_refusal(&self) -> Vec<Self> {
+        let Kind::Keyed { key, answer: KeptAnswer::Plain { request, ref answer } } = self.kind
+        else {
+            return Vec::new();
+        };
+        let is_wanted = answer.is_err() && self.may_hold_ids() && request != RequestHash::DEFERRED;
+        let words = is_wanted.then(|| words(refusal_alias(key), request, answer)).flatten();
+        let receipt = |(request, word)| Self {
+            issued: self.issued,
+            kind: Kind::Numbered { request, retry_count: 0, effect: Some(word) },
+        };
+        words.into_iter().flatten().map(receipt).collect()
     }
 }
 

@@ -30,6 +30,11 @@ pub fn description_alias(key: RequestHash) -> RequestHash {
     derive_hash("description", key)
 }
 
+/// The hash under which the kind of an encrypted refusal to `key` is [filed](Receipt::kind_of_refusal).
+pub fn refusal_alias(key: RequestHash) -> RequestHash {
+    derive_hash("refusal", key)
+}
+
 /// Leaves a receipt as it is if it holds no ids.
 pub fn encrypt(receipt: Receipt, is_key_random: bool) -> Receipt {
     let Kind::Keyed { key, answer: KeptAnswer::Plain { request, ref answer } } = receipt.kind

@@ -140,3 +140,78 @@ fn copies_are_listed_in_order_and_once_through_any_node() {
         assert_eq!(list(0, &format!("{NAME}/operations")).await["operations"], json!([]));
     });
 }
+
+/// Starts a copy, and then prunes its source. Gives that start's reply, the destination's node, and the rows that are due.
+async fn start_and_prune(client: &Client, hold: impl FnOnce(usize)) -> (Value, usize, Answer) {
+    create(client).await;
+    client.await_index(NAME).await;
+    client.perform(NAME, upsert(client, 15..25, 1)).await;
+    let rows = client.perform(NAME, READ).await;
+    let view = client.fleet.cluster(0).unwrap().view();
+    let node =
+        view.preferred(&"copy".to_owned().try_into().unwrap()).unwrap().address.parse().unwrap();
+    hold(node);
+    let source = json!({"copy_from_namespace": NAME});
+    let started = body_of(&send(client, (node + 1) % 3, Request::post(START), &source).await);
+    client.perform(NAME, remove(3)).await;
+    (started, node, rows)
+}
+
+#[test]
+fn a_copy_whose_node_is_lost_still_has_the_rows_of_its_start() {
+    for is_indexed in [false, true] {
+        tell(adjust, async |client| {
+            let mut stall = None;
+            let hold = |node| stall = Some(client.fleet.world.hold_segments(node));
+            let (started, node, rows) = start_and_prune(client, hold).await;
+            if is_indexed {
+                client.perform(NAME, upsert(client, [BALLAST_ID], 2)).await;
+                client.await_index(NAME).await;
+            }
+            client.fleet.kill(node);
+            drop(stall);
+            assert_eq!(ending(client, (node + 2) % 3, &started).await, 200);
+            assert_eq!(client.insist(0, "copy", &READ).await.0, rows);
+        });
+    }
+}
+
+#[test]
+fn a_copy_whose_snapshot_is_gone_fails_and_takes_no_other() {
+    tell(adjust, async |client| {
+        let mut stall = None;
+        let hold = |node| stall = Some(client.fleet.world.hold_segments(node));
+        let (started, node, _) = start_and_prune(client, hold).await;
+        [node, (node + 1) % 3].into_iter().for_each(|it| client.fleet.kill(it));
+        drop(stall);
+        [node, (node + 1) % 3].into_iter().for_each(|it| client.fleet.start(it));
+        for _ in 0..10 {
+            client.perform(NAME, upsert(client, [BALLAST_ID], 2)).await;
+            sleep(ms(6_000)).await;
+        }
+        assert_eq!(ending(client, (node + 2) % 3, &started).await, 400);
+        assert_eq!(client.insist(0, "copy", &READ).await.0, Answer::Absent);
+    });
+}
+
+#[test]
+fn a_copy_outlasts_an_outage_with_the_rows_of_its_start() {
+    for outage in [ms(7_000), ms(90_000)] {
+        tell(adjust, async |client| {
+            let (world, mut stall) = (&client.fleet.world, None);
+            let hold = |node| stall = Some(world.hold_segments(node));
+            let (started, node, rows) = start_and_prune(client, hold).await;
+            client.perform(NAME, upsert(client, [BALLAST_ID], 2)).await;
+            client.await_index(NAME).await;
+            drop(stall);
+            // Some seeds meet the staging, and some the swap.
+            sleep(world.dice.millis(0..=1_500)).await;
+            let cut = world.sever(Place::Processes, Place::Bucket);
+            sleep(outage).await;
+            drop(cut);
+            client.fleet.settle().await;
+            assert_eq!(ending(client, node, &started).await, 200);
+            assert_eq!(client.insist(0, "copy", &READ).await.0, rows);
+        });
+    }
+}

@@ -263,3 +263,24 @@ fn new_keys_make_no_reads_of_what_their_owner_has_stored() {
         },
     );
 }
+
+#[test]
+fn a_random_keys_refusal_keeps_its_status_though_its_text_is_encrypted() {
+    tell(
+        |_| {},
+        async |client| {
+            let set_read_only = async |it: bool| {
+                let path = "/v1/namespaces/keyed/metadata".into();
+                client.manage("PATCH", path, json!({"read_only": it})).await
+            };
+            assert_eq!(send_with_key(client, 1, 0).await, 200);
+            set_read_only(true).await;
+            assert_eq!(send_with_key(client, 2, 0).await, 400);
+            set_read_only(false).await;
+            for pause in [ms(345_000), ms(900_000)] {
+                sleep(pause).await;
+                assert_eq!(send_with_key(client, 2, 1).await, 400);
+            }
+        },
+    );
+}

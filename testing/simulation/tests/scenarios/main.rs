@@ -34,6 +34,7 @@ mod held_bodies;
 mod hot_sets;
 mod ingestion;
 mod keys;
+mod late_calls;
 mod late_folds;
 mod late_owners;
 mod links;

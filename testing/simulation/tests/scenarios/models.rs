@@ -336,3 +336,83 @@ fn no_embedding_is_declared_while_an_older_node_could_own_the_namespace() {
         },
     );
 }
+
+#[test]
+fn a_keys_first_refusal_is_repeated_while_its_model_is_down() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client, "a", "plain", 1..3).await;
+            let condition = json!({"none_match": ["id", "Eq", 1]});
+            let body =
+                json!({"upsert_rows": [{"id": 1, "text": "5"}], "write_condition": condition});
+            for chance in [0.0, 1.0] {
+                fail_models(client, chance);
+                let request =
+                    http::Request::post("/v2/namespaces/a").header("idempotency-key", "k");
+                assert_eq!(deferrals::send(client, 0, request, &body).await.status(), 409);
+            }
+        },
+    );
+}
+
+/// An SDK's write of a text, with a note of so many bytes.
+async fn defer(client: &Client, name: &str, note_bytes: usize) -> http::Response<bytes::Bytes> {
+    let row = json!({"id": 5, "text": "5", "note": "a".repeat(note_bytes)});
+    let schema = json!({"note": {"type": "string", "filterable": false}});
+    let request = http::Request::post(format!("/v2/namespaces/{name}"));
+    let body = json!({"upsert_rows": [row], "schema": schema});
+    deferrals::send(client, 0, deferrals::from_sdk(request, "python", 0), &body).await
+}
+
+#[test]
+fn a_fetch_calls_a_failing_model_no_more_often_than_a_keyed_write_does() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client, "a", "plain", 1..3).await;
+            fail_models(client, 1.0);
+            let mut limited = 0;
+            while limited < 5 {
+                take_calls(client);
+                let address = deferrals::location(defer(client, "a", 1).await);
+                let status = deferrals::fetch(client, 1, &address).await;
+                limited += usize::from(status == 429);
+                assert!(take_calls(client).len() == 1, "{status}");
+            }
+        },
+    );
+}
+
+#[test]
+fn the_bodies_of_calls_that_failed_for_a_model_give_way_to_other_writes() {
+    tell(
+        |plan| plan.settings.request_memory_bytes = 32 << 20,
+        async |client| {
+            create(client, "a", "plain", 1..3).await;
+            fail_models(client, 1.0);
+            for _ in 0..40 {
+                let address = deferrals::location(defer(client, "a", 400_000).await);
+                assert_ne!(deferrals::fetch(client, 1, &address).await, 200);
+            }
+            let address = deferrals::location(defer(client, "b", 400_000).await);
+            assert_eq!(deferrals::fetch(client, 1, &address).await, 200);
+        },
+    );
+}
+
+#[test]
+fn a_lone_node_that_stops_finishes_the_deferred_writes_that_are_at_their_model() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let fleet = &client.fleet;
+            create(client, "a", "plain", 1..3).await;
+            *fleet.world.model_servers.latency_ms.lock() = 1_100..=2_000;
+            let address = deferrals::location(defer(client, "a", 4_000).await);
+            let node = fleet.node(0).unwrap();
+            let stop = fleet.computer(0).unwrap().host().spawn(async move { node.stop().await });
+            assert_eq!(tokio::join!(deferrals::fetch(client, 0, &address), stop).0, 200);
+        },
+    );
+}

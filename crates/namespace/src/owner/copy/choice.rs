@@ -34,6 +34,9 @@ pub struct Asker {
     /// The life that an earlier attempt at it has begun to copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub life: Option<LifeId>,
+    /// Whether `as_of` is the stamp of a snapshot that it was given before, and has lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub resumes: bool,
 }
 
 /// What a copy is to read.
@@ -46,6 +49,9 @@ pub(super) enum Choice {
 impl Choice {
     /// `state` is in line with `head`.
     pub fn make(tenure: &Tenure, head: &Head, state: &State, asker: &Asker) -> Result<Self, Error> {
+        if let Some(resumed) = Self::resumed(head, state, asker) {
+            return Ok(resumed);
+        }
         let fallback = fallback(tenure, head, asker)?;
         match (asker.as_of, fallback) {
             (None, Some(point)) => Ok(Self::of(point)),
@@ -62,6 +68,20 @@ impl Choice {
 
     fn of(point: &RestorePoint) -> Self {
         Self::Past(point.past.clone().into(), Some(point.id))
+    }
+
+    /// The past that still has the snapshot of a copy which [resumes](Asker::resumes). That needs no retention: until
+    /// a swap lets go of the snapshot the head keeps it, and that swap leaves a point for whoever is reading.
+    fn resumed(head: &Head, state: &State, asker: &Asker) -> Option<Self> {
+        let (stamp, copy) = asker.as_of.zip(asker.copy.as_ref()).filter(|_| asker.resumes)?;
+        if state.documents.existing().is_ok_and(|it| it.is_some_and(|it| it.updated_at <= stamp)) {
+            return None;
+        }
+        let has_it = |past: &Past| past.first_stamp() <= stamp;
+        let points = [head.restore_points.read_by(copy), head.restore_points.fallback_for(copy)];
+        let point = points.into_iter().flatten().find(|point| has_it(&point.past));
+        let by_head = || Some(Self::Past(past_of(head, state).filter(has_it)?.into(), None));
+        point.map(Self::of).or_else(by_head)
     }
 
     fn as_of(tenure: &Tenure, head: &Head, state: &State, stamp: i64) -> Result<Self, Error> {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use freshet_model::{Error, LifeId, Name, Size};
+use freshet_model::{Error, LifeId, Name, Size, WriteOutcome};
 use freshet_search::Checkpoint;
 use freshet_storage::head::claims::Claims;
 use freshet_storage::head::past::Past;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::choice::too_early;
 use crate::context::Context;
 use crate::owner::description::{Description, plan_folds};
+use crate::receipts::descriptions;
 use crate::state::TailEntry;
 
 /// Each entry's rows are let go as soon as it has been read.
@@ -35,6 +36,33 @@ impl Source {
             Self::Present(description) => description.life,
             Self::Past(rewind) => Some(rewind.past.contents.life()),
         }
+    }
+
+    /// How to ask for the same rows again.
+    pub fn id(&self) -> SnapshotId {
+        let stamp = if let Self::Present(description) = self { description.stamp } else { None };
+        SnapshotId { life: self.life(), stamp }
+    }
+}
+
+/// Which state of its source a copy was promised. What is not known is not promised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotId {
+    /// Which of the namespaces that have had the source's name.
+    pub life: Option<LifeId>,
+    /// The commit stamp of its last change. A state that was already past needs none, since it cannot change.
+    pub stamp: Option<i64>,
+}
+
+impl SnapshotId {
+    /// The outcome of the request that starts its copy. The receipt keeps it, so every resend names one snapshot.
+    pub fn into_outcome(self) -> WriteOutcome {
+        WriteOutcome { description: Some(descriptions::encode(&self)), ..WriteOutcome::default() }
+    }
+
+    /// What such an `outcome` says.
+    pub fn of(outcome: &WriteOutcome) -> Self {
+        descriptions::described(outcome).unwrap_or_default()
     }
 }
 
@@ -97,6 +125,7 @@ impl Rewind {
             size: Size::default(),
             hidden: Checkpoint::default(),
             life: Some(past.contents.life()),
+            stamp: Some(last_stamp),
             purge_within: purging.within,
             created_at: first_write.filter(|_| past.is_undated()),
             schema,

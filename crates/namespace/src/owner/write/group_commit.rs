@@ -32,7 +32,7 @@ use crate::receipts::descriptions;
 use crate::receipts::duplicates::{Answer, Earlier, Verdict};
 use crate::receipts::identity::Identity;
 use crate::receipts::ledger::{Issued, Place};
-use crate::receipts::presence::Presence;
+use crate::receipts::recent::RecentChanges;
 use crate::receipts::table::{self as receipt_table, SPANS_PER_WINDOW};
 
 /// A batch that reads rows may be costly. Those that have waited this long behind one another are
@@ -43,6 +43,7 @@ pub(super) struct GroupCommit {
     pub tenure: Arc<Tenure>,
     pub collector: Arc<Collector>,
     pub sequencer: Sequencer,
+    pub recent: RecentChanges,
     /// Each group holds a read guard until it has replied, so a pause can wait for them all.
     unsettled: Arc<RwLock<()>>,
     /// Earlier owners' receipts are read when first needed, so that queries never wait for them.
@@ -109,7 +110,7 @@ pub(super) async fn run(
         let place = commits.reserve().await.map_err(|_| no_longer_owner())?;
         let mut turn = group_commit.lock().await;
         let (started, mut replies, mut bytes) = (host.now(), Replies::new(), 0);
-        turn.sequencer.ledger.table.expire(tenure.age());
+        turn.expire();
         for (submission, mut reply) in std::iter::from_fn(|| queue.pop()).take(MAX_WAITING_BATCHES)
         {
             if reply.is_closed() {
@@ -181,7 +182,7 @@ async fn wait_for_work(
             return has_any.then_some(()).ok_or_else(no_longer_owner);
         }
         if let Ok(mut turn) = group_commit.try_lock() {
-            turn.sequencer.ledger.table.expire(tenure.age());
+            turn.expire();
             turn.charge_receipts();
         }
     }
@@ -192,7 +193,10 @@ impl GroupCommit {
         let unsettled = Arc::default();
         let receipt_memory = tenure.context.memory.reserve(Pool::Receipts, Tenant::NOBODY);
         let has_inherited_receipts = false;
+        let host = &tenure.context.host;
+        let unchanged_ms = host.wall_time().saturating_sub(sequencer.updated_at).max(0);
         Self {
+            recent: RecentChanges::new(host.now(), Duration::from_millis(unchanged_ms as u64)),
             tenure,
             collector,
             sequencer,
@@ -203,9 +207,15 @@ impl GroupCommit {
         }
     }
 
+    fn expire(&mut self) {
+        self.sequencer.ledger.table.expire(self.tenure.age());
+        self.recent.expire(self.tenure.context.host.now());
+    }
+
     /// Brings the charge for the receipts up to date. None may be forgotten, so it cannot be refused.
     pub fn charge_receipts(&mut self) {
-        let (bytes, charged) = (self.sequencer.ledger.table.bytes(), self.receipt_memory.bytes());
+        let bytes = self.sequencer.ledger.table.bytes() + self.recent.bytes();
+        let charged = self.receipt_memory.bytes();
         if bytes > charged {
             self.receipt_memory.force(bytes - charged);
         } else if bytes < charged {
@@ -248,30 +258,6 @@ impl GroupCommit {
         Ok(verdict)
     }
 
-    /// Refuses an attempt that may have been given up for another, if no key can tell: that one had none, or its
-    /// receipt is missing.
-    pub fn check_presence(
-        &self,
-        presence: Option<Presence>,
-        identity: Identity,
-    ) -> Result<(), Error> {
-        let Some(presence) = presence else { return Ok(()) };
-        let (receipts, clock, now) =
-            (&self.sequencer.ledger.table, self.tenure.clock, self.tenure.age());
-        if let Some(end) = receipts.end_of_gap().filter(|_| receipts.has_gap(now)) {
-            presence.check_call_is_newer(
-                self.tenure.least_time_since(end),
-                self.tenure.context.host.now(),
-            )?;
-            presence.check_after(clock.time_of(end))?;
-        }
-        let (Identity::Plain { request } | Identity::Numbered { request, .. }) = identity else {
-            return Ok(());
-        };
-        let answers = receipts.dated(request, now).map(|(_, (issued, _))| issued);
-        answers.max().map_or(Ok(()), |answered| presence.check_after(clock.time_of(answered)))
-    }
-
     /// Whether by the receipts at hand an SDK's `request` has been applied, or could have been.
     pub fn may_have_applied(&self, request: RequestHash) -> bool {
         let (receipts, now) = (&self.sequencer.ledger.table, self.tenure.age());
@@ -292,29 +278,40 @@ impl GroupCommit {
                 self.sequencer.ledger.record(issued, Place::Head);
                 return Some(Ok(WriteOutcome::default()));
             }
-            Content::Start => return Some(self.record_start(submission, &verdict)),
-            Content::Write(write) => match self.prepare(write, &verdict, reply).await {
-                Ok(Prepared::Later) => return None,
-                Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
-                Ok(Prepared::Change(schema, resolved)) => {
-                    if resolved.writes.is_empty() && self.sequencer.has_schema(Some(&schema)) {
-                        submission.ticket.note_unchanged();
+            Content::Start(outcome) => {
+                return Some(self.record_start(submission, outcome, &verdict));
+            }
+            Content::Write(write) => {
+                match self.prepare_any(submission, write, &verdict, reply).await {
+                    Ok(Prepared::Later) => return None,
+                    Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
+                    Ok(Prepared::Change(schema, resolved)) => {
+                        if resolved.writes.is_empty() && self.sequencer.has_schema(Some(&schema)) {
+                            submission.ticket.note_unchanged();
+                        }
+                        let candidate =
+                            Candidate { schema, resolved, identity: submission.identity };
+                        let checked = self.check_write(submission.presence, &candidate);
+                        let admit = |()| {
+                            self.note_write(&candidate);
+                            self.admit(candidate, submission, reply)
+                                .inspect_err(|_| self.forget_write())
+                        };
+                        match checked.and_then(admit) {
+                            Ok(outcome) => return Some(Ok(outcome)),
+                            refusal => refusal,
+                        }
                     }
-                    let candidate = Candidate { schema, resolved, identity: submission.identity };
-                    let checked = self.check_presence(submission.presence, submission.identity);
-                    match checked.and_then(|()| self.admit(candidate, submission, reply)) {
-                        Ok(outcome) => return Some(Ok(outcome)),
-                        refusal => refusal,
-                    }
+                    Err(error) => Err(error),
                 }
-                Err(error) => Err(error),
-            },
+            }
         };
         submission.ticket.note_unchanged();
-        let has_own_key = submission.identity.has_own_key();
+        let is_deletion =
+            matches!(submission.identity, Identity::Numbered { may_be_copied: true, .. });
         let answer = match unchanged {
-            // That is true whichever attempt deleted it. But a key is owed its first answer, or none.
-            Err(Error::NotFound(name)) if name == self.tenure.name.as_str() && !has_own_key => {
+            // That is true whichever attempt deleted it. Any other change would be told that it had applied nothing.
+            Err(Error::NotFound(name)) if name == self.tenure.name.as_str() && is_deletion => {
                 Err(Error::NotFound(name))
             }
             answer => verdict.qualify(answer),
@@ -343,13 +340,35 @@ impl GroupCommit {
     }
 
     /// Records the start of a copy in the background, which counts as a change.
-    fn record_start(&mut self, submission: &Submission, verdict: &Verdict) -> Answer {
+    fn record_start(
+        &mut self,
+        submission: &Submission,
+        outcome: &WriteOutcome,
+        verdict: &Verdict,
+    ) -> Answer {
         verdict.check_applies()?;
-        self.check_presence(submission.presence, submission.identity)?;
-        let outcome = WriteOutcome::default();
-        let issued = Issued::new(submission.identity, Ok(&outcome), true, self.tenure.age());
+        self.check_undoes_nothing(submission.presence, submission.identity)?;
+        let issued = Issued::new(submission.identity, Ok(outcome), true, self.tenure.age());
         self.sequencer.ledger.record(issued, Place::Log);
-        Ok(outcome)
+        Ok(outcome.clone())
+    }
+
+    /// As [`Self::prepare`], but a repeat that needs a redirect is refused if any row would differ after it.
+    async fn prepare_any(
+        &mut self,
+        submission: &Submission,
+        write: &Write,
+        verdict: &Verdict,
+        reply: &mut Reply,
+    ) -> Result<Prepared, Error> {
+        if self.needs_redirect(submission.presence, submission.identity) {
+            match Box::pin(self.prepare(write, &Verdict::MayBeLate, reply)).await {
+                Err(Error::Overtaken) => return Err(Error::MayBeAbandoned),
+                Ok(Prepared::Unchanged(_)) => {}
+                prepared => return prepared,
+            }
+        }
+        self.prepare(write, verdict, reply).await
     }
 
     /// Works out what a write would do if it came next.

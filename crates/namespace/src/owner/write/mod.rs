@@ -14,6 +14,7 @@
 mod bind;
 mod commit;
 mod group_commit;
+mod late_attempts;
 mod lookups;
 mod queue;
 mod replacement;

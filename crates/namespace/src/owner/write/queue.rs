@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use freshet_host::{Host, Instant, Share};
 use freshet_model::request::WriteRequest;
-use freshet_model::{Batch, Schema};
+use freshet_model::{Batch, Schema, WriteOutcome};
 use tokio::sync::{mpsc, oneshot};
 
 use super::lookups::{Fetched, Place};
@@ -43,7 +43,7 @@ impl Submission {
     pub fn held_bytes(&self) -> u64 {
         match &self.content {
             Content::Write(write) => write.held_bytes,
-            Content::Unchanged(..) | Content::Start | Content::KeyRefused => 0,
+            Content::Unchanged(..) | Content::Start(_) | Content::KeyRefused => 0,
         }
     }
 }
@@ -85,7 +85,7 @@ impl Queue {
 pub(super) enum Content {
     Write(Write),
     /// The attempt starts a copy in the background. It counts as a change, though only its receipt is saved.
-    Start,
+    Start(WriteOutcome),
     /// The attempt gets a 424, and only its receipt is saved.
     KeyRefused,
     /// The attempt changes nothing, and gets this answer unless the receipts say otherwise.
@@ -98,7 +98,7 @@ impl Content {
         match self {
             Self::Write(write) => write.request.names_a_key(),
             Self::Unchanged(_, target) => *target == Target::Log { names_a_key: true },
-            Self::Start | Self::KeyRefused => false,
+            Self::Start(_) | Self::KeyRefused => false,
         }
     }
 }

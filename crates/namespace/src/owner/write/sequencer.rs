@@ -287,8 +287,12 @@ mod tests {
 
     const START: Position = Position { epoch: Epoch(1), slot: Slot(0) };
 
-    const FIRST_ATTEMPT: Identity =
-        Identity::Numbered { request: RequestHash(1), retry_count: 0, may_be_copied: false };
+    const FIRST_ATTEMPT: Identity = Identity::Numbered {
+        request: RequestHash(1),
+        retry_count: 0,
+        may_be_copied: false,
+        mark: None,
+    };
 
     /// A new namespace, whose backlog has room for three deletes.
     struct Fixture {

@@ -274,8 +274,13 @@ impl Writer {
     }
 
     /// See [`Owner::note_start`](crate::Owner::note_start).
-    pub async fn note_start(&self, call: &Call, identity: Identity) -> Result<(), Error> {
-        self.submit(call, identity, Content::Start).await?.map(drop).ok_or_else(no_longer_owner)
+    pub async fn note_start(
+        &self,
+        call: &Call,
+        identity: Identity,
+        outcome: WriteOutcome,
+    ) -> Answer {
+        self.submit(call, identity, Content::Start(outcome)).await?.ok_or_else(no_longer_owner)
     }
 
     /// See [`Owner::note_unserved`](crate::Owner::note_unserved).

@@ -1,0 +1,183 @@
+//! What has changed lately, so that a late fetch undoes none of it.
+//!
+//! An SDK whose fetches time out raises an error, and its user goes on to write the same rows. One of those fetches may
+//! still be on its way. Its key has no receipt, and it looks like a retry that the SDK is waiting for. So a fetch that
+//! comes [late](super::presence::LATE_AFTER) is applied only if nothing that it changes has changed since its 202.
+//!
+//! This is in memory alone. Of earlier owners' changes it knows only when the last was made.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use freshet_host::Instant;
+use freshet_model::Id;
+use freshet_storage::receipts::RequestHash;
+
+use super::presence::LATE_AFTER;
+
+/// No token is that old by the time that its change is sequenced.
+const KEPT_FOR: Duration = Duration::from_secs(100);
+/// That takes 12 MiB, and covers a token's whole life at 10,000 rows a second. Beyond it the oldest are forgotten.
+const MAX_ROWS: usize = 1 << 20;
+/// So many are kept however short of memory the node is.
+const MIN_ROWS: usize = 64;
+
+/// The hash of an id, in halves so that it is not padded. `None` stands for the schema.
+type Print = [u32; 2];
+
+struct Written {
+    print: Print,
+    /// By the process's clock. It wraps.
+    at_ms: u32,
+}
+
+pub(crate) struct RecentChanges {
+    /// Oldest first.
+    rows: VecDeque<Written>,
+    /// How many of those are of the last write.
+    last_rows: usize,
+    /// When the last change of anything else was let through, with its key. Deletions, copies and settings are such.
+    unlogged: Option<(Instant, Option<RequestHash>)>,
+    /// When this record began, and how long before that the namespace had last changed.
+    began: (Instant, Duration),
+}
+
+impl RecentChanges {
+    /// Begins `now`, for a namespace that has been unchanged for this time.
+    pub fn new(now: Instant, unchanged_for: Duration) -> Self {
+        Self { rows: VecDeque::new(), last_rows: 0, unlogged: None, began: (now, unchanged_for) }
+    }
+
+    /// Notes a write of these `parts`. `has_room` is asked before it takes so many more bytes.
+    pub fn note_write<'a>(
+        &mut self,
+        parts: impl Iterator<Item = Option<&'a Id>>,
+        now: Instant,
+        has_room: impl Fn(u64) -> bool,
+    ) {
+        let (at_ms, mut may_grow) = (millis(now), true);
+        self.last_rows = 0;
+        for part in parts {
+            self.last_rows += 1;
+            if self.rows.len() == self.rows.capacity() {
+                let rows = self.rows.len();
+                may_grow = rows < MIN_ROWS || may_grow && rows < MAX_ROWS && has_room(self.bytes());
+                match may_grow {
+                    true => self.rows.reserve_exact(rows.max(MIN_ROWS)),
+                    false => drop(self.rows.pop_front()),
+                }
+            }
+            self.rows.push_back(Written { print: print(part), at_ms });
+        }
+    }
+
+    /// That write was not made after all.
+    pub fn forget_last_write(&mut self) {
+        self.rows.truncate(self.rows.len().saturating_sub(std::mem::take(&mut self.last_rows)));
+    }
+
+    /// Notes a change that is not in the log.
+    pub fn note_unlogged(&mut self, key: Option<RequestHash>, now: Instant) {
+        self.unlogged = Some((now, key));
+    }
+
+    /// Whether a write of these `parts` could undo a change that was made in the last `age`.
+    pub fn may_be_undone_by<'a>(
+        &self,
+        parts: impl Iterator<Item = Option<&'a Id>>,
+        age: Duration,
+        now: Instant,
+    ) -> bool {
+        let prints = foldhash::HashSet::from_iter(parts.map(print));
+        let is_hit = self.written_within(age, now).any(|row| prints.contains(&row.print));
+        is_hit || !prints.is_empty() && self.has_other_change_within(None, age, now)
+    }
+
+    /// Whether anything at all has changed in the last `age`, other than by an attempt with this `key`.
+    pub fn has_any_within(&self, key: Option<RequestHash>, age: Duration, now: Instant) -> bool {
+        self.written_within(age, now).next().is_some()
+            || self.has_other_change_within(key, age, now)
+    }
+
+    fn written_within(&self, age: Duration, now: Instant) -> impl Iterator<Item = &Written> {
+        self.rows.iter().rev().take_while(move |row| row.age(now) < age)
+    }
+
+    /// The same for changes whose rows are not known.
+    fn has_other_change_within(
+        &self,
+        key: Option<RequestHash>,
+        age: Duration,
+        now: Instant,
+    ) -> bool {
+        let is_new = |(at, by): (Instant, _)| now - at < age && (by != key || key.is_none());
+        // What an earlier owner did in a call's first seconds came before that was given up. So the loss of the owner
+        // that had the first fetch does not fail the call.
+        let (began, unchanged_for) = self.began;
+        self.unlogged.is_some_and(is_new) || (now - began) + unchanged_for + LATE_AFTER < age
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        while self.rows.front().is_some_and(|row| row.age(now) >= KEPT_FOR) {
+            self.rows.pop_front();
+        }
+        if self.rows.is_empty() || self.rows.len().max(MIN_ROWS) < self.rows.capacity() / 4 {
+            self.rows.shrink_to(2 * self.rows.len());
+        }
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> u64 {
+        (self.rows.capacity() * size_of::<Written>()) as u64
+    }
+}
+
+impl Written {
+    fn age(&self, now: Instant) -> Duration {
+        Duration::from_millis(millis(now).wrapping_sub(self.at_ms).into())
+    }
+}
+
+fn millis(now: Instant) -> u32 {
+    (now - Instant::default()).as_millis() as u32
+}
+
+fn print(part: Option<&Id>) -> Print {
+    let hash = foldhash::quality::FixedState::default().hash_one(part);
+    [(hash >> 32) as u32, hash as u32]
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_model::Scalar;
+
+    use super::*;
+
+    fn at(second: u64) -> Instant {
+        Instant::after_boot(Duration::from_secs(second))
+    }
+
+    fn is_undone(recent: &RecentChanges, id: u64, age: u64, now: u64) -> bool {
+        let id = Id(Scalar::Uint(id));
+        recent.may_be_undone_by([Some(&id)].into_iter(), Duration::from_secs(age), at(now))
+    }
+
+    #[test]
+    fn without_room_it_forgets_the_oldest_rows_and_in_time_frees_them_all() {
+        let mut recent = RecentChanges::new(at(0), KEPT_FOR);
+        let ids = Vec::from_iter((0..1_000).map(|id| Id(Scalar::Uint(id))));
+        recent.note_write(ids.iter().map(Some), at(10), |bytes| bytes < 2_000);
+        assert!(recent.bytes() < 4_000);
+        assert!(is_undone(&recent, 999, 20, 20) && !is_undone(&recent, 999, 9, 20));
+        assert!(!is_undone(&recent, 0, 20, 20));
+        recent.expire(at(110));
+        assert_eq!(recent.bytes(), 0);
+    }
+
+    #[test]
+    fn an_earlier_owners_change_counts_only_if_the_call_could_have_been_given_up_before_it() {
+        let recent = RecentChanges::new(at(100), Duration::from_secs(10));
+        assert!(!is_undone(&recent, 1, 14, 100) && is_undone(&recent, 1, 16, 100));
+    }
+}
