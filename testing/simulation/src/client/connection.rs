@@ -74,14 +74,14 @@ pub(crate) async fn exchange(
         Ok(Err(_)) | Err(_) => return Attempt::Unknown,
     };
     world.note(response.body());
-    let reply: Value = serde_json::from_slice(response.body()).expect("every reply is JSON");
+    if let Some(location) = response.headers().get("location").filter(|_| response.status() == 202)
+    {
+        return Attempt::Answered((202, location.to_str().expect("a location is text").into()));
+    }
+    let reply: Value = serde_json::from_slice(response.body()).expect("every other reply is JSON");
     // Stricter than the API, which lets any 5xx be applied: the router relies on the difference.
     let is_in_doubt = reply["error"].as_str().is_some_and(|it| it.contains("may or may not"));
-    let location = || response.headers()["location"].to_str().expect("a location is text");
     match response.status().as_u16() {
-        202 if response.headers().contains_key("location") => {
-            Attempt::Answered((202, location().into()))
-        }
         503 if is_in_doubt => Attempt::Unknown,
         status @ (429 | 503) => Attempt::Refused(status),
         status => Attempt::Answered((status, reply)),
