@@ -21,3 +21,7 @@ To write the same bytes back within five minutes, they need a key.
 ## Under the one rule
 
 The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). Runtimes are no longer sniffed. A current SDK is safe whatever copies its requests. The SDK for Java before 1.13 needs a key again, or an upgrade, to be safe from its library's copies of a POST.
+
+## With sealed calls
+
+For such an old SDK this is what is left of [transport_copies_deletion](transport_copies_deletion.md), which is open. It keeps no cookie, and its runtime copies a request before any proxy can give that an id.

@@ -33,3 +33,7 @@ In the second, the call takes effect once, by the one attempt that had got no an
 ## Under the one rule
 
 The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). A twin whose client has hung up is dropped. One whose hang-up a proxy hides cannot be told from a new call, so the promise is withdrawn, and the manual states that as its one unknown outcome.
+
+## With sealed calls
+
+A refusal leaves a receipt too, so such a twin gets the 307 of [plain_resend](plain_resend.md) if it shows a proxy. What is left is listed there.

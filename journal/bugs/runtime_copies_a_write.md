@@ -42,3 +42,7 @@ One more round trip for those changes. If the node that holds a body of over 1 K
 ## Under the one rule
 
 The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). Every current SDK is now deferred, on any runtime. One that is too old to fetch needs a key under Bun or Deno.
+
+## With sealed calls
+
+For such an old SDK this is what is left of [transport_copies_deletion](transport_copies_deletion.md), which is open. It keeps no cookie, and its runtime copies a request before any proxy can give that an id.

@@ -3,7 +3,7 @@
 - **Status:** limit
 - **Harm:** lost service
 - **Workaround:** Upgrade the SDK, or send a key.
-- **Test:** `test_without_keys_a_name_can_be_used_and_deleted_twice` in `tests/clients/resends/test_copied_deletions.py`; `test_a_loader_can_clear_and_fill_a_namespace_again_and_again` in `tests/clients/resends/test_repeats.py`
+- **Test:** `an_older_sdk_that_keeps_cookies_can_delete_a_name_again_and_no_copy_of_its_request_does`, `test_without_keys_a_name_can_be_used_and_deleted_twice` in `tests/clients/resends/test_copied_deletions.py`; `test_a_loader_can_clear_and_fill_a_namespace_again_and_again` in `tests/clients/resends/test_repeats.py`
 - **Left:** With an SDK that does not send `Prefer: respond-async`, such as 1.21, the second deletion of a name in five minutes raises an error and deletes nothing. It works with an `Idempotency-Key`. `test_an_old_sdks_second_deletion_of_a_name_is_told_unknown_and_deletes_nothing` shows that.
 
 ## How it showed
@@ -38,3 +38,7 @@ With no fault, all 2,656 calls succeeded. With a node killed, 19 of 2,528 were t
 ## Under the one rule
 
 Treating such a deletion as a new call was weighed [with that rule](../one-rule-for-resends.md#what-was-kept), and would lose a namespace after one lost reply.
+
+## With sealed calls
+
+Python's older SDK keeps a [cookie](../sealed-calls.md#an-older-sdks-copy) that each reply renews, so one client can now delete a name as often as it likes, and a copy still deletes nothing. A deletion with no cookie is refused as before: that of a new client's first change, or of another language's SDK.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_token_can_begin_its_change_after_one_timeout_but_not_much_later` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Test:** `a_late_fetch_undoes_nothing_but_is_applied_beside_writes_of_other_rows`, `a_fetch_is_late_as_soon_as_its_own_timeout_has_passed`, `a_late_fetch_undoes_nothing_that_an_earlier_owner_did_after_its_call_was_given_up`, `a_token_can_begin_its_change_after_one_timeout_but_not_much_later` in `testing/simulation/tests/scenarios/deferrals.rs`
 
 ## How it showed
 
@@ -15,3 +15,9 @@ A token begins a change for 75 s. It is answered from its receipt for five minut
 lost waits for that long, pauses for up to 8 s, and only then fetches again. A copy in the background keeps its four minutes, since nodes resend that themselves.
 
 Within those 75 s the outcome of a call that raised is still unknown. No server can tell a held fetch from the SDK's own next one.
+
+## A second fix
+
+Narrowing the time left the harm. Now a fetch that comes over 5 s after its 202, or after its own timeout, [undoes nothing](../sealed-calls.md#a-late-fetch): it gets a final 503 if a row that it would change has changed since.
+
+That costs 12 bytes for each row written in the last 100 s, and fails an SDK's own late retry if another client has written one of its rows. A fetch that arrives sooner, for a call that had no retries, is still applied. So is one whose row was followed by a million others.

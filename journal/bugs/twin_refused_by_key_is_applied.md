@@ -39,3 +39,7 @@ It also let a twin follow a deletion by filter (twin_of_424_follows_erasure), an
 ## Under the one rule
 
 The sections above describe the time before [one rule for resends](../one-rule-for-resends.md). A key's 424 now stands as its answer. A twin with no key whose hang-up is hidden is the manual's one unknown outcome.
+
+## With sealed calls
+
+A refusal leaves a receipt too, so such a twin gets the 307 of [plain_resend](plain_resend.md) if it shows a proxy. What is left is listed there.

@@ -47,7 +47,7 @@ pub use owner::Owner;
 pub use owner::collect::{Collector, Output};
 pub use owner::copy::choice::{Asker, MAX_RESEND_WAIT};
 pub use owner::copy::incoming::StagedCopy;
-pub use owner::copy::rewind::{Rewind, SnapshotId, Source};
+pub use owner::copy::rewind::{CopyStart, Rewind, SnapshotId, Source};
 pub use owner::description::Description;
 pub use owner::early_receipts::EarlyReceipts;
 pub use owner::ending::Ending;

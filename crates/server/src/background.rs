@@ -14,14 +14,14 @@ use bytes::Bytes;
 use freshet_api as api;
 use freshet_governor::Tenant;
 use freshet_model::{CopyRequest, Error};
-use freshet_namespace::SnapshotId;
+use freshet_namespace::CopyStart;
 use freshet_storage::receipts::RequestHash;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
-use crate::deferral::{Deferrals, Started, Token, finished};
+use crate::deferral::{Deferrals, Token, finished};
 use crate::forward::Request;
 use crate::gzip;
 use crate::holders::MAX_CARRIED_BYTES;
@@ -82,8 +82,8 @@ impl BackgroundCopies {
             let starts = Some(Box::new(token.key));
             reply = make(Request { starts, accepts_gzip: false, ..request.clone() }).await;
             if reply.status == 200 {
-                let snapshot = snapshot_in(&reply.body, deferred.is_some()).unwrap_or_default();
-                token.started = Some(Started::new(&grant, &copy.source, snapshot).into());
+                let start = start_in(&reply.body, deferred.is_some()).unwrap_or_default();
+                token.note_start(&grant, &copy.source, start);
                 let text = self.deferrals.seal(&request, &token);
                 self.see_through(request, (token, &text), Some(record));
                 let started = Reply::ok(api::render_started(&text));
@@ -205,15 +205,15 @@ impl BackgroundCopies {
 }
 
 /// The owner's answer to a start, which only the router reads.
-pub(crate) fn render_start(snapshot: SnapshotId) -> Vec<u8> {
-    json!({"snapshot": snapshot}).to_string().into()
+pub(crate) fn render_start(start: CopyStart) -> Vec<u8> {
+    json!({"start": start}).to_string().into()
 }
 
 /// Reads that, which is [wrapped](finished) if the start `was_deferred`. `None` if an earlier build gave it.
-fn snapshot_in(reply: &[u8], was_deferred: bool) -> Option<SnapshotId> {
+fn start_in(reply: &[u8], was_deferred: bool) -> Option<CopyStart> {
     let reply: Value = serde_json::from_slice(reply).ok()?;
     let answer = if was_deferred { &reply["result"]["success"] } else { &reply };
-    SnapshotId::deserialize(answer.get("snapshot")?).ok()
+    CopyStart::deserialize(answer.get("start")?).ok()
 }
 
 /// Whether the copy's own failure is what `refusal` tells, and not that of an attempt to find out.

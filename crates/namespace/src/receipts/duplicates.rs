@@ -227,10 +227,15 @@ impl Verdict {
                 Err(ambiguous())
             }
             // A refusal would say that the call has applied nothing.
-            (Self::Ambiguous(_), Err(error)) if Refusal::of(&error).is_some() => Err(ambiguous()),
+            (Self::Ambiguous(_), Err(error)) if is_final(&error) => Err(ambiguous()),
             (_, answer) => answer,
         }
     }
+}
+
+/// Whether a client that gets this `error` takes its call to have ended, and to have applied nothing.
+pub(crate) fn is_final(error: &Error) -> bool {
+    Refusal::of(error).is_some() || matches!(error, Error::Load(_))
 }
 
 fn ambiguous() -> Error {

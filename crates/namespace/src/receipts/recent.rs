@@ -4,9 +4,12 @@
 //! still be on its way. Its key has no receipt, and it looks like a retry that the SDK is waiting for. So a fetch that
 //! comes [late](super::presence::LATE_AFTER) is applied only if nothing that it changes has changed since its 202.
 //!
+//! An old token begins nothing, since its receipt could have expired. But one that this owner has lately put off had no
+//! receipt then, so it stays young for as long as its SDK keeps fetching.
+//!
 //! This is in memory alone. Of earlier owners' changes it knows only when the last was made.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -14,14 +17,19 @@ use freshet_host::Instant;
 use freshet_model::Id;
 use freshet_storage::receipts::RequestHash;
 
+use super::identity::{Identity, KeyOrigin};
 use super::presence::LATE_AFTER;
 
-/// No token is that old by the time that its change is sequenced.
+/// A token is old by then, unless its fetches have been put off since.
 const KEPT_FOR: Duration = Duration::from_secs(100);
 /// That takes 12 MiB, and covers a token's whole life at 10,000 rows a second. Beyond it the oldest are forgotten.
 const MAX_ROWS: usize = 1 << 20;
 /// So many are kept however short of memory the node is.
 const MIN_ROWS: usize = 64;
+
+/// As long as a new token is young.
+const RENEWED_FOR: Duration = Duration::from_secs(75);
+const MAX_PUT_OFF: usize = 4096;
 
 /// The hash of an id, in halves so that it is not padded. `None` stands for the schema.
 type Print = [u32; 2];
@@ -39,6 +47,8 @@ pub(crate) struct RecentChanges {
     last_rows: usize,
     /// When the last change of anything else was let through, with its key. Deletions, copies and settings are such.
     unlogged: Option<(Instant, Option<RequestHash>)>,
+    /// The keys of the tokens that have been put off, and when each last was.
+    put_off: BTreeMap<RequestHash, Instant>,
     /// When this record began, and how long before that the namespace had last changed.
     began: (Instant, Duration),
 }
@@ -46,7 +56,13 @@ pub(crate) struct RecentChanges {
 impl RecentChanges {
     /// Begins `now`, for a namespace that has been unchanged for this time.
     pub fn new(now: Instant, unchanged_for: Duration) -> Self {
-        Self { rows: VecDeque::new(), last_rows: 0, unlogged: None, began: (now, unchanged_for) }
+        Self {
+            rows: VecDeque::new(),
+            last_rows: 0,
+            unlogged: None,
+            put_off: BTreeMap::new(),
+            began: (now, unchanged_for),
+        }
     }
 
     /// Notes a write of these `parts`. `has_room` is asked before it takes so many more bytes.
@@ -80,6 +96,25 @@ impl RecentChanges {
     /// Notes a change that is not in the log.
     pub fn note_unlogged(&mut self, key: Option<RequestHash>, now: Instant) {
         self.unlogged = Some((now, key));
+    }
+
+    /// Notes that the receipts would have let an attempt through, which was then told to come again.
+    pub fn note_put_off(&mut self, identity: Identity, now: Instant) {
+        if let Identity::Keyed { key, origin: KeyOrigin::Deferral { .. }, .. } = identity
+            && (self.put_off.len() < MAX_PUT_OFF || self.put_off.contains_key(&key))
+        {
+            self.put_off.insert(key, now);
+        }
+    }
+
+    /// The `identity` of an attempt, whose token is not old if it was put off lately.
+    pub fn renewed(&self, mut identity: Identity, now: Instant) -> Identity {
+        if let Identity::Keyed { key, origin: KeyOrigin::Deferral { is_old, .. }, .. } =
+            &mut identity
+        {
+            *is_old = *is_old && self.put_off.get(key).is_none_or(|at| *at + RENEWED_FOR <= now);
+        }
+        identity
     }
 
     /// Whether a write of these `parts` could undo a change that was made in the last `age`.
@@ -119,6 +154,7 @@ impl RecentChanges {
     }
 
     pub fn expire(&mut self, now: Instant) {
+        self.put_off.retain(|_, at| now < *at + RENEWED_FOR);
         while self.rows.front().is_some_and(|row| row.age(now) >= KEPT_FOR) {
             self.rows.pop_front();
         }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use freshet_model::{CopyRequest, Error, WriteOutcome};
-use freshet_namespace::{Call, Failure, Identity, SnapshotId};
+use freshet_namespace::{Call, CopyStart, Failure, Identity, SnapshotId};
 use freshet_storage::errors::unavailable;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::receipts::Refusal;
@@ -44,7 +44,7 @@ pub(crate) async fn in_background(
         return Ok((outcome, stamp.unwrap_or_else(|| host.wall_time())));
     };
     if let Some(first) = owner.earlier_outcome(call, starter).await? {
-        return Ok((first, host.wall_time()));
+        return Ok((first.repeated(), host.wall_time()));
     }
     let begun = host.until(call.deadline, attempt.begin_staging()).await;
     let is_busy = |_| unavailable("the copy has no snapshot yet; send the request again");
@@ -58,7 +58,8 @@ pub(crate) async fn in_background(
             ended => ended.map(|_| SnapshotId::default())?,
         },
     };
-    let started =
-        owner.note_start(&attempt.renewed_call(), starter, snapshot.into_outcome()).await?;
+    let started_ms = registry.context.bucket.time_of_day();
+    let start = CopyStart { snapshot, started_ms, is_repeat: false };
+    let started = owner.note_start(&attempt.renewed_call(), starter, start.into_outcome()).await?;
     Ok((started, host.wall_time()))
 }

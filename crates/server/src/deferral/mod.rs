@@ -20,8 +20,8 @@ use freshet_storage::receipts::RequestHash;
 use http::request::Parts as Head;
 use http::{HeaderMap, Response, StatusCode};
 
-use self::token::{Body, Space};
-pub(crate) use self::token::{Started, Token, TokenAge};
+use self::token::{Body, Space, Started};
+pub(crate) use self::token::{Token, TokenAge};
 use crate::audit_headers::recorded_headers;
 use crate::bodies::spool::FileKey;
 use crate::endpoint::Operation;

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
-use freshet_cluster::{Cluster, Incarnation, Secret};
+use freshet_cluster::{Cluster, Incarnation, Secret, Standing};
 use freshet_governor::Tenant;
 use freshet_host::Host;
 use freshet_model::{Name, TenantId};
-use freshet_namespace::SnapshotId;
+use freshet_namespace::{CopyStart, SnapshotId};
 use freshet_storage::receipts::RequestHash;
 use http::request::Parts as Head;
 use http::{HeaderName, HeaderValue};
@@ -66,7 +66,7 @@ pub(crate) struct Token {
     pub(super) space: Option<Space>,
     /// Set for a copy in the background, which other keys may poll. Earlier builds did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) started: Option<Box<Started>>,
+    pub(super) started: Option<Box<Started>>,
     pub(super) gzipped: bool,
     pub(super) body: Body,
 }
@@ -80,20 +80,10 @@ pub(super) struct Space {
 
 /// What every attempt at a copy in the background goes by, whoever polls it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Started {
+pub(super) struct Started {
     pub(super) grant: Arc<Grant>,
     pub(super) billed_key: BilledKey,
     pub(super) snapshot: SnapshotId,
-}
-
-impl Started {
-    /// For a copy of this `snapshot` of `source`, which `grant` covers.
-    pub(crate) fn new(grant: &Grant, source: &Name, snapshot: SnapshotId) -> Self {
-        // A key may have any number of prefixes, but an address must stay short. The start has met the quotas.
-        let (prefixes, exceptions) = (vec![source.to_string()], Default::default());
-        let confined = Grant { prefixes, exceptions, quotas: Quotas::default(), ..grant.clone() };
-        Self { grant: confined.into(), billed_key: BilledKey::of(grant), snapshot }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,6 +105,19 @@ pub(super) enum Body {
 type Audience<'a> = (&'a Name, Tenant);
 
 impl Token {
+    /// Makes it stand for the copy of `source`, which `grant` covers, that has had this `start`.
+    pub(crate) fn note_start(&mut self, grant: &Grant, source: &Name, start: CopyStart) {
+        // A key may have any number of prefixes, but an address must stay short. The start has met the quotas.
+        let (prefixes, exceptions) = (vec![source.to_string()], Default::default());
+        let confined = Grant { prefixes, exceptions, quotas: Quotas::default(), ..grant.clone() };
+        let (billed_key, snapshot) = (BilledKey::of(grant), start.snapshot);
+        self.started = Some(Started { grant: confined.into(), billed_key, snapshot }.into());
+        if start.is_repeat {
+            // It is as old as its copy, or it could begin that again once the copy's receipt has expired.
+            (self.issuer, self.dated_ms) = (None, Some(start.started_ms));
+        }
+    }
+
     /// Whether a key of its tenant may fetch it. A copy in the background may outlast the rotation of a key.
     pub(crate) fn serves(&self, grant: &Grant) -> bool {
         self.is_polled()
@@ -174,7 +177,9 @@ impl Token {
 
     /// By its issuer's own monotonic clock. Only if that cannot be read does the bucket's time of day count.
     pub(super) async fn age(&self, bucket: &Bucket, cluster: &Cluster) -> TokenAge {
+        // One that was evicted may have been frozen with its clock, while the token's receipt expired elsewhere.
         if let Some((node, issued)) = self.issuer
+            && cluster.view().standing(node) != Standing::Evicted
             && let Some(uptime) = cluster.uptime_of(node).await
         {
             return TokenAge { about: uptime.saturating_sub(issued), error: Duration::ZERO };

@@ -9,7 +9,7 @@ use freshet_governor::Reservation;
 use freshet_host::{Lane, apart};
 use freshet_model::request::WriteRequest;
 use freshet_model::{CopyKind, CopyRequest, Error, Schema, WriteOutcome};
-use freshet_namespace::{Call, Failure, Identity, KeyOrigin, SnapshotId};
+use freshet_namespace::{Call, CopyStart, Failure, Identity, KeyOrigin};
 use freshet_ownership::Background;
 use freshet_storage::receipts::Refusal;
 
@@ -61,7 +61,7 @@ impl Owner {
                 let (outcome, stamp) = apart(copied).await?;
                 if work.request.starts.is_some() {
                     facts.details().note_outcome(&outcome);
-                    return Ok(Reply::ok(render_start(SnapshotId::of(&outcome))));
+                    return Ok(Reply::ok(render_start(CopyStart::of(&outcome))));
                 }
                 finished_at = Some(stamp);
                 outcome

@@ -215,3 +215,22 @@ fn a_copy_outlasts_an_outage_with_the_rows_of_its_start() {
         });
     }
 }
+
+#[test]
+fn a_start_that_is_resent_late_does_not_make_its_copy_again() {
+    for wait in [ms(200_000), ms(335_000)] {
+        tell(adjust, async |client| {
+            create(client).await;
+            let keyed = |key| start(client, Request::post(START).header("idempotency-key", key));
+            for key in ["first", "second"] {
+                assert_eq!(ending(client, 1, &body_of(&keyed(key).await)).await, 200);
+                client.insist(client.unique(), "copy", &Operation::Delete).await;
+            }
+            sleep(wait).await;
+            let resent = body_of(&keyed("first").await);
+            sleep(ms(150_000)).await;
+            ending(client, 2, &resent).await;
+            assert_eq!(client.insist(0, "copy", &READ).await.0, Answer::Absent);
+        });
+    }
+}

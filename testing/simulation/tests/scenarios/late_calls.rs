@@ -275,3 +275,121 @@ fn a_staged_parts_reply_can_be_fetched_again() {
         },
     );
 }
+
+#[test]
+fn an_older_sdks_applied_commit_is_not_told_that_its_load_is_unknown() {
+    tell(
+        |_| {},
+        async |client| {
+            let begun = call(client, "", &[], &json!({"load": {"step": "begin"}})).await;
+            let id = &body_of(&begun)["load"]["id"];
+            let mut part = put(1, 1);
+            part["load"] = json!({"step": "stage", "id": id, "start": 0, "end": 1});
+            assert_eq!(status(client, &[], &part).await, 200);
+            let finish = json!({"load": {"step": "finish", "id": id, "end": 1}});
+            let commit = json!({"load": {"step": "commit", "id": id}});
+            while body_of(&call(client, "", &[], &finish).await)["load"]["ready"] != true {}
+            assert_eq!(status(client, &[FIRST], &commit).await, 200);
+            assert_eq!(status(client, &[("x-stainless-retry-count", "1")], &commit).await, 503);
+        },
+    );
+}
+
+#[test]
+fn a_token_stays_young_while_its_fetches_wait_for_room() {
+    tell(
+        |plan| (plan.indexers, plan.settings.backlog_limit_bytes) = (0, 64 << 10),
+        async |client| {
+            add(client, 0).await;
+            let address = location(post(client, &put(1, 4_000), 0).await);
+            let mut id = 2;
+            while status(client, &[], &put(id, 4_000)).await == 200 {
+                id += 1;
+            }
+            let end = client.fleet.world.now() + ms(400_000);
+            while client.fleet.world.now() < end {
+                assert_eq!(fetch(client, 1, &address).await, 429);
+                sleep(ms(8_000)).await;
+            }
+            client.fleet.start(client.fleet.add(freshet_cluster::Role::Indexer));
+            sleep(ms(20_000)).await;
+            assert_eq!(fetch(client, 1, &address).await, 200);
+        },
+    );
+}
+
+#[test]
+fn a_token_does_not_stay_young_while_its_issuer_is_frozen_with_its_clock() {
+    tell(
+        |_| {},
+        async |client| {
+            add(client, 2).await;
+            let address = location(post(client, &put(1, 1), 0).await);
+            assert_eq!(fetch(client, 1, &address).await, 200);
+            change(client, remove(1)).await;
+            let freeze = client.fleet.computer(0).unwrap().freeze();
+            for _ in 0..34 {
+                sleep(ms(10_000)).await;
+                ids(client).await;
+            }
+            drop(freeze);
+            sleep(ms(15_000)).await;
+            assert_eq!((fetch(client, 0, &address).await, ids(client).await), (503, Some(vec![2])));
+        },
+    );
+}
+
+/// Sends a write of row 1 twice with these headers, and deletes the row in between.
+async fn send_around_a_deletion(
+    client: &Client,
+    first: Headers<'_>,
+    wait: Duration,
+    second: Headers<'_>,
+) {
+    assert_eq!(status(client, first, &put(1, 1)).await, 200);
+    change(client, remove(1)).await;
+    sleep(wait).await;
+    status(client, second, &put(1, 1)).await;
+}
+
+/// The second is the first attempt, which a proxy has held, and whose connection that keeps open.
+#[test]
+#[should_panic(expected = "known bug plain_resend")]
+fn a_held_attempt_that_shows_no_sign_of_a_proxy_undoes_nothing() {
+    tell(
+        |_| {},
+        async |client| {
+            send_around_a_deletion(client, &[], Duration::ZERO, &[]).await;
+            assert_eq!(ids(client).await, Some(vec![]), "known bug plain_resend");
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug transport_copies_deletion")]
+fn a_copy_of_an_older_sdks_write_that_has_no_mark_undoes_nothing() {
+    tell(
+        |_| {},
+        async |client| {
+            send_around_a_deletion(client, &[FIRST], Duration::ZERO, &[FIRST]).await;
+            assert_eq!(ids(client).await, Some(vec![]), "known bug transport_copies_deletion");
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug late_first_attempt_of_older_sdk")]
+fn an_older_sdks_first_attempt_undoes_nothing_however_late_it_comes() {
+    tell(
+        |_| {},
+        async |client| {
+            let resend = [("x-stainless-retry-count", "1")];
+            send_around_a_deletion(client, &resend, ms(335_000), &[FIRST]).await;
+            assert_eq!(
+                ids(client).await,
+                Some(vec![]),
+                "known bug late_first_attempt_of_older_sdk"
+            );
+        },
+    );
+}

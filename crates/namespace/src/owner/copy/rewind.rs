@@ -54,15 +54,29 @@ pub struct SnapshotId {
     pub stamp: Option<i64>,
 }
 
-impl SnapshotId {
-    /// The outcome of the request that starts its copy. The receipt keeps it, so every resend names one snapshot.
+/// How a copy in the background was started. The receipt keeps this, so every resend of the start names one copy.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CopyStart {
+    /// What it is to copy.
+    pub snapshot: SnapshotId,
+    /// When, by the bucket's time of day. It is 0 if the receipt has expired.
+    pub started_ms: i64,
+    /// Whether an earlier attempt did that.
+    pub is_repeat: bool,
+}
+
+impl CopyStart {
+    /// The outcome of the request that starts the copy.
     pub fn into_outcome(self) -> WriteOutcome {
         WriteOutcome { description: Some(descriptions::encode(&self)), ..WriteOutcome::default() }
     }
 
     /// What such an `outcome` says.
     pub fn of(outcome: &WriteOutcome) -> Self {
-        descriptions::described(outcome).unwrap_or_default()
+        Self {
+            is_repeat: outcome.is_repeat,
+            ..descriptions::described(outcome).unwrap_or_default()
+        }
     }
 }
 

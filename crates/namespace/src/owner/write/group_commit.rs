@@ -266,11 +266,28 @@ impl GroupCommit {
 
     /// `None` if the write is to be handed back, or its client has gone.
     async fn sequence(&mut self, submission: &Submission, reply: &mut Reply) -> Option<Answer> {
-        let verdict = match self.judge(submission.identity, &submission.earlier).await {
+        let identity = self.recent.renewed(submission.identity, self.tenure.context.host.now());
+        let verdict = match self.judge(identity, &submission.earlier).await {
             Ok(Verdict::Repeat(answer)) => return Some(answer.map(WriteOutcome::repeated)),
             Ok(verdict) => verdict,
             Err(error) => return Some(Err(error)),
         };
+        let answer = self.sequence_judged(submission, &verdict, reply).await;
+        // A write that could not be embedded comes only to ask for an earlier answer.
+        let only_asks = matches!(submission.content, Content::Unchanged(Err(Error::Ambiguous), _));
+        let lacks_room = matches!(answer, Some(Err(Error::Overloaded { .. })));
+        if verdict == Verdict::Apply && (only_asks || lacks_room) {
+            self.recent.note_put_off(identity, self.tenure.context.host.now());
+        }
+        answer
+    }
+
+    async fn sequence_judged(
+        &mut self,
+        submission: &Submission,
+        verdict: &Verdict,
+        reply: &mut Reply,
+    ) -> Option<Answer> {
         let unchanged = match &submission.content {
             Content::Unchanged(answer, _) => answer.clone(),
             Content::KeyRefused => {
@@ -279,10 +296,10 @@ impl GroupCommit {
                 return Some(Ok(WriteOutcome::default()));
             }
             Content::Start(outcome) => {
-                return Some(self.record_start(submission, outcome, &verdict));
+                return Some(self.record_start(submission, outcome, verdict));
             }
             Content::Write(write) => {
-                match self.prepare_any(submission, write, &verdict, reply).await {
+                match self.prepare_any(submission, write, verdict, reply).await {
                     Ok(Prepared::Later) => return None,
                     Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
                     Ok(Prepared::Change(schema, resolved)) => {

@@ -13,7 +13,6 @@ use freshet_model::{Batch, Error, WriteOutcome, refuse};
 use freshet_search::Snapshot;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Aspect, Head};
-use freshet_storage::receipts::Refusal;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Mutex as AsyncMutex, mpsc, oneshot};
 
@@ -34,7 +33,7 @@ use crate::owner::digests::find_earlier;
 use crate::owner::fence::Saved;
 use crate::owner::overdue;
 use crate::owner::tenure::Tenure;
-use crate::receipts::duplicates::{Answer, Verdict};
+use crate::receipts::duplicates::{self, Answer, Verdict};
 use crate::receipts::identity::Identity;
 use crate::receipts::ledger::{Issued, Ledger};
 use crate::state::{State, backlog_bytes};
@@ -249,7 +248,7 @@ impl Writer {
         identity: Identity,
         answer: Answer,
     ) -> Result<WriteOutcome, Failure> {
-        let is_final = answer.as_ref().err().is_none_or(|error| Refusal::of(error).is_some());
+        let is_final = answer.as_ref().err().is_none_or(duplicates::is_final);
         if is_final && identity.may_be_resend() {
             // The receipt is saved beside the writes under way, and that proves the answer fresh.
             let outcome = self.submit(call, identity, Content::Unchanged(answer, target)).await?;
