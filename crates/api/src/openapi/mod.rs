@@ -167,6 +167,8 @@ fn operation(
     if parameters.contains(&"Idempotency-Key") {
         let deferred = "Only under an SDK's `Prefer: respond-async`. Nothing is applied until `Location` is fetched.";
         responses["202"] = json!({"description": deferred});
+        let repeat = "Only for a repeat with no key that came through a proxy. Nothing is applied unless this is followed.";
+        responses["307"] = json!({"description": repeat});
     }
     let parameters: Vec<_> = parameters.iter().map(|name| refer("parameters", name)).collect();
     let mut operation = json!({

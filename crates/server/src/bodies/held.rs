@@ -129,7 +129,13 @@ impl HeldBodies {
 
     /// Sets the folder of the spool. What an earlier process left there goes once no token can need it.
     pub(crate) fn spool_in(&self, folder: PathBuf) {
-        let (host, spool) = (self.host.clone(), self.spool.get_or_init(|| Spool(folder).into()));
+        let spool = match Spool::open(folder) {
+            Ok(spool) => self.spool.get_or_init(|| spool.into()),
+            Err(error) => {
+                return tracing::warn!(%error, "deferred bodies will not outlast this process");
+            }
+        };
+        let host = self.host.clone();
         let (left, spool) = (spool.list(), spool.clone());
         self.host.detach(async move {
             host.sleep(HOLD_TIME).await;

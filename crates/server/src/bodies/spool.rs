@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
@@ -20,9 +20,13 @@ const TAG_BYTES: usize = 16;
 pub(crate) struct FileKey(pub(super) u128);
 
 /// A folder of them. Every call may block.
-pub(super) struct Spool(pub(super) PathBuf);
+pub(super) struct Spool(PathBuf);
 
 impl Spool {
+    pub(super) fn open(folder: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(&folder).map(|()| Self(folder))
+    }
+
     /// The ids of the bodies in it.
     pub(super) fn list(&self) -> Vec<u64> {
         let files = fs::read_dir(&self.0).into_iter().flatten().flatten();
@@ -30,8 +34,7 @@ impl Spool {
     }
 
     pub(super) fn write(&self, id: u64, key: FileKey, body: &[u8]) -> io::Result<()> {
-        let path = self.path(id);
-        let written = create(&path).and_then(|mut file| {
+        let written = File::create(self.path(id)).and_then(|mut file| {
             let (cipher, mut sealed) = (cipher(key), Vec::new());
             let count = body.len().div_ceil(PIECE_BYTES);
             body.chunks(PIECE_BYTES).enumerate().try_for_each(|(index, piece)| {
@@ -75,14 +78,6 @@ impl Spool {
     }
 }
 
-/// The folder is made at its first use, but never its parents, which may have been moved on purpose.
-fn create(path: &Path) -> io::Result<File> {
-    File::create(path).or_else(|error| {
-        fs::create_dir(path.parent().ok_or(error)?).ok();
-        File::create(path)
-    })
-}
-
 fn cipher(FileKey(key): FileKey) -> LessSafeKey {
     let key = UnboundKey::new(&AES_128_GCM, &key.to_le_bytes());
     LessSafeKey::new(key.expect("that is the length of the cipher's key"))
@@ -101,7 +96,8 @@ mod tests {
     #[test]
     fn a_body_is_read_back_only_whole_and_with_its_key() {
         let folder = tempfile::tempdir().unwrap();
-        let (spool, body) = (Spool(folder.path().join("bodies")), b"secret ".repeat(100_000));
+        let (spool, body) =
+            (Spool::open(folder.path().join("bodies")).unwrap(), b"secret ".repeat(100_000));
         spool.write(7, FileKey(1), &body).unwrap();
         assert_eq!((spool.list(), spool.read(7, FileKey(1))), (vec![7], Some(body)));
         assert_eq!(spool.read(7, FileKey(2)), None);

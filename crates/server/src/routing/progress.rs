@@ -159,3 +159,30 @@ impl Progress {
 pub(crate) fn in_doubt() -> Reply {
     Error::Unsettled("the write may or may not have been applied".into()).into()
 }
+
+#[cfg(test)]
+mod tests {
+    use freshet_governor::Tenant;
+    use freshet_model::Name;
+    use freshet_namespace::ClockReading;
+    use freshet_storage::receipts::RequestHash;
+
+    use super::*;
+    use crate::endpoint::Operation;
+
+    #[test]
+    fn a_request_for_a_probe_is_no_refusal_but_keeps_the_doubt() {
+        let (now, name) = (Instant::default(), Name::new("a").unwrap());
+        let request = Request {
+            operation: Operation::Delete,
+            idempotency_key: Some(RequestHash(1)),
+            ..Request::query(name, Tenant(1), Default::default())
+        };
+        let mut progress = Progress::new(&request, Arrival { connected: now, received: now });
+        progress.after(Outcome::Unsettled("it is moving".into()), now, || false);
+        let resend = Resend::AfterProbe(ClockReading { process_id: 1, elapsed: Duration::ZERO });
+        let asks = Reply { resend, ..Error::MayBeAbandoned.into() };
+        let next = progress.after(Outcome::Replied(asks.clone()), now, || false);
+        assert_eq!(next, Next::Reply(Reply { follows_doubt: true, ..asks }));
+    }
+}
