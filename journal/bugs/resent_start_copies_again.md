@@ -15,8 +15,10 @@ The start was rightly answered from its digest. But the router took any 200 for 
 
 ## Fix
 
-The start's receipt has its time, and the token of a repeated start is dated from that. If only a digest knows the start, the token is old at once. It can then finish a copy that is running, or tell of the last success, but begins none.
+The start's receipt has its time, and the token of a repeated start is dated from that. If only a digest knows the start, the token is old at once. It can then finish a copy that is running, but begins none.
+
+With that alone the script still failed: a poll called the copy a failure once another had filled the name. So an old token also looks for its success in the digests.
 
 ## Cost
 
-A poll of such a token says that the outcome is no longer known, if another copy has filled the name since.
+That look-up, for an old token whose copy is not running.

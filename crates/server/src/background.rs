@@ -14,21 +14,18 @@ use bytes::Bytes;
 use freshet_api as api;
 use freshet_governor::Tenant;
 use freshet_model::{CopyRequest, Error};
-use freshet_namespace::CopyStart;
 use freshet_storage::receipts::RequestHash;
 use parking_lot::Mutex;
-use serde::Deserialize;
-use serde_json::{Value, json};
 use tokio::sync::watch;
 
 use crate::deferral::{Deferrals, Token, finished};
 use crate::forward::Request;
-use crate::gzip;
 use crate::holders::MAX_CARRIED_BYTES;
 use crate::operations::Operations;
 use crate::records::LateRecord;
 use crate::reply::Reply;
 use crate::routing::{Arrival, Router};
+use crate::{copy_start, gzip};
 
 /// For each tenant, on each node.
 const MAX_COPIES: usize = 1024;
@@ -82,7 +79,7 @@ impl BackgroundCopies {
             let starts = Some(Box::new(token.key));
             reply = make(Request { starts, accepts_gzip: false, ..request.clone() }).await;
             if reply.status == 200 {
-                let start = start_in(&reply.body, deferred.is_some()).unwrap_or_default();
+                let start = copy_start::parse(&reply.body, deferred.is_some()).unwrap_or_default();
                 token.note_start(&grant, &copy.source, start);
                 let text = self.deferrals.seal(&request, &token);
                 self.see_through(request, (token, &text), Some(record));
@@ -202,18 +199,6 @@ impl BackgroundCopies {
         request.id = host.random();
         Box::pin(self.router.route(&request.of_copy(token.key), arrival)).await
     }
-}
-
-/// The owner's answer to a start, which only the router reads.
-pub(crate) fn render_start(start: CopyStart) -> Vec<u8> {
-    json!({"start": start}).to_string().into()
-}
-
-/// Reads that, which is [wrapped](finished) if the start `was_deferred`. `None` if an earlier build gave it.
-fn start_in(reply: &[u8], was_deferred: bool) -> Option<CopyStart> {
-    let reply: Value = serde_json::from_slice(reply).ok()?;
-    let answer = if was_deferred { &reply["result"]["success"] } else { &reply };
-    CopyStart::deserialize(answer.get("start")?).ok()
 }
 
 /// Whether the copy's own failure is what `refusal` tells, and not that of an attempt to find out.

@@ -104,7 +104,10 @@ impl Changes<'_> {
                     fail_as_operation(&mut response, is_final);
                 }
             }
-            None if identity::goes_by_count(&head.headers) => {
+            // A change with a cookie must have left its mark, which an earlier build would not see to.
+            None if identity::goes_by_count(&head.headers)
+                && self.deferrals.do_all_seal_calls() =>
+            {
                 origin::renew_cookie(&mut response, id)
             }
             None if status == 307 => {

@@ -23,6 +23,7 @@ mod background;
 mod bodies;
 mod changes;
 mod console;
+mod copy_start;
 mod deferral;
 mod endpoint;
 mod facts;

@@ -188,6 +188,9 @@ impl<'a> Attempt<'a> {
         if let Some(outcome) = owner.earlier_outcome(&self.renewed_call(), self.identity).await? {
             return Ok(Staging::Repeat(outcome));
         }
+        if let Some(outcome) = self.forgotten_success(&turn).await {
+            return Ok(Staging::Repeat(outcome));
+        }
         self.or_call_off(&mut turn, self.refusal.clone().map_or(Ok(()), Err)).await?;
         let new = match self.choose_snapshot(&turn).await {
             shut @ Err(Error::KeyRefused(_)) => self.or_call_off(&mut turn, shut).await?,
@@ -217,6 +220,18 @@ impl<'a> Attempt<'a> {
             let _ = done.send((turn, staged));
         });
         Ok(Staging::Begun(finished, snapshot))
+    }
+
+    /// For a copy that is too old to begin, and is not running: its success, if a digest still has that.
+    async fn forgotten_success(&self, progress: &Progress) -> Option<WriteOutcome> {
+        let mut identity = self.identity;
+        let Identity::Keyed { origin, .. } = &mut identity else { return None };
+        if self.may_begin || progress.taken_for == Some(self.signature()) {
+            return None;
+        }
+        // Only a client's key is looked up there, since a gap in the digests must not stop a new copy.
+        *origin = KeyOrigin::Client;
+        self.owned.owner.earlier_outcome(&self.renewed_call(), identity).await.ok()?
     }
 
     /// What this attempt has in common with the others at its request.

@@ -16,7 +16,6 @@ use freshet_storage::receipts::Refusal;
 use super::embedding::Embedder;
 use super::load::Loading;
 use super::{Owner, Work};
-use crate::background::render_start;
 use crate::bodies::Found;
 use crate::endpoint::Operation;
 use crate::facts::Facts;
@@ -26,7 +25,7 @@ use crate::keys::Quotas;
 use crate::keys::quotas::exceeded;
 use crate::limits::sized;
 use crate::reply::{Reply, forbidden, may_not_delete};
-use crate::{identity, listing};
+use crate::{copy_start, identity, listing};
 
 /// About what an id or a number takes in JSON.
 const VALUE_BYTES: usize = 12;
@@ -60,7 +59,7 @@ impl Owner {
                 let (outcome, stamp) = apart(copied).await?;
                 if work.request.starts.is_some() {
                     facts.details().note_outcome(&outcome);
-                    return Ok(Reply::ok(render_start(CopyStart::of(&outcome))));
+                    return Ok(Reply::ok(copy_start::render(CopyStart::of(&outcome))));
                 }
                 finished_at = Some(stamp);
                 outcome

@@ -229,7 +229,7 @@ fn a_start_that_is_resent_late_does_not_make_its_copy_again() {
             sleep(wait).await;
             let resent = body_of(&keyed("first").await);
             sleep(ms(150_000)).await;
-            ending(client, 2, &resent).await;
+            assert_eq!(ending(client, 2, &resent).await, 200);
             assert_eq!(client.insist(0, "copy", &READ).await.0, Answer::Absent);
         });
     }
