@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use freshet_model::{Error, LifeId, Name, Size};
+use freshet_model::{Error, LifeId, Name, Size, WriteOutcome};
 use freshet_search::Checkpoint;
 use freshet_storage::head::claims::Claims;
 use freshet_storage::head::past::Past;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::choice::too_early;
 use crate::context::Context;
 use crate::owner::description::{Description, plan_folds};
+use crate::receipts::descriptions;
 use crate::state::TailEntry;
 
 /// Each entry's rows are let go as soon as it has been read.
@@ -34,6 +35,47 @@ impl Source {
         match self {
             Self::Present(description) => description.life,
             Self::Past(rewind) => Some(rewind.past.contents.life()),
+        }
+    }
+
+    /// How to ask for the same rows again.
+    pub fn id(&self) -> SnapshotId {
+        let stamp = if let Self::Present(description) = self { description.stamp } else { None };
+        SnapshotId { life: self.life(), stamp }
+    }
+}
+
+/// Which state of its source a copy was promised. What is not known is not promised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotId {
+    /// Which of the namespaces that have had the source's name.
+    pub life: Option<LifeId>,
+    /// The commit stamp of its last change. A state that was already past needs none, since it cannot change.
+    pub stamp: Option<i64>,
+}
+
+/// How a copy in the background was started. The receipt keeps this, so every resend of the start names one copy.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CopyStart {
+    /// What it is to copy.
+    pub snapshot: SnapshotId,
+    /// When, by the bucket's time of day. It is 0 if the receipt has expired.
+    pub started_ms: i64,
+    /// Whether an earlier attempt did that.
+    pub is_repeat: bool,
+}
+
+impl CopyStart {
+    /// The outcome of the request that starts the copy.
+    pub fn into_outcome(self) -> WriteOutcome {
+        WriteOutcome { description: Some(descriptions::encode(&self)), ..WriteOutcome::default() }
+    }
+
+    /// What such an `outcome` says.
+    pub fn of(outcome: &WriteOutcome) -> Self {
+        Self {
+            is_repeat: outcome.is_repeat,
+            ..descriptions::described(outcome).unwrap_or_default()
         }
     }
 }
@@ -97,6 +139,7 @@ impl Rewind {
             size: Size::default(),
             hidden: Checkpoint::default(),
             life: Some(past.contents.life()),
+            stamp: Some(last_stamp),
             purge_within: purging.within,
             created_at: first_write.filter(|_| past.is_undated()),
             schema,
