@@ -59,7 +59,7 @@ mod step;
 pub use arriving::limit_arriving_messages;
 pub use indexer::IndexerNode;
 pub use keys::{
-    Access, Directory, EarlierPrefixes, Grant, KeyError, KeySummary, Keys, Owner, Quotas, Scope,
+    Access, Directory, Grant, KeyError, KeySummary, Keys, Owner, OwnerNotes, Quotas, Scope,
     list_keys, may_begin_a_name, noted_tenants, revoke_key,
 };
 pub use limits::Limits;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use freshet_backup::{Event, Follower};
-use freshet_server::EarlierPrefixes;
+use freshet_server::OwnerNotes;
 use futures::{StreamExt, stream};
 use http::Response;
 use http::header::CONTENT_TYPE;
@@ -59,7 +59,7 @@ pub(super) async fn run(follower: Follower<'_>, metrics_listen: Option<SocketAdd
     let copy_prefixes = async {
         loop {
             has_begun.notified().await;
-            match EarlierPrefixes::copy(source, &archive.bucket).await {
+            match OwnerNotes::copy(source, &archive.bucket, None).await {
                 Ok(_) => tokio::time::sleep(PREFIX_INTERVAL).await,
                 Err(error) => report(Event::Trouble(&error)),
             }

@@ -107,7 +107,7 @@ async fn erase(location: &str, selection: &Selection, holds_too: bool) -> Result
     ensure!(!is_all, "name the namespaces to erase, or give --prefix");
     selection.prefix.as_deref().map_or(Ok(()), freshet_model::TenantId::check_whole)?;
     let (archive, mut selection) = (open_archive(location)?, selection.clone());
-    let holders = freshet_server::EarlierPrefixes::read(&archive.bucket).await;
+    let holders = freshet_server::OwnerNotes::read(&archive.bucket).await;
     let holders = holders.with_context(|| format!("reading {location}"))?.holders();
     let scope = freshet_tools::Scope::new(selection.prefix.clone().unwrap_or_default(), &holders);
     selection.excepted.clone_from(&scope.others);

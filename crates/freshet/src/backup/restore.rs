@@ -62,7 +62,8 @@ pub async fn run(Arguments { from, at, new_name, chosen, moving }: Arguments) ->
         );
     }
     // Nodes must know whose each prefix was before its rows arrive.
-    let prefixes = freshet_server::EarlierPrefixes::copy(&archive.bucket, bucket).await;
+    let names = Some(lines.iter().map(|(name, _)| new_name.as_ref().unwrap_or(name)).collect());
+    let prefixes = freshet_server::OwnerNotes::copy(&archive.bucket, bucket, names).await;
     tokio::time::sleep(prefixes.with_context(failure)?).await;
     let results =
         showing("restoring", transfers, job.run(&restorer)).await.with_context(failure)?;

@@ -52,7 +52,8 @@ pub async fn run(
     let taken = showing("backing up", &transfers, taking).await;
     let Taken { catalog, changed, failures, pruned, is_noted, rekeyed } =
         taken.with_context(|| format!("cannot back up {} to {to}", moving.bucket))?;
-    let prefixes = freshet_server::EarlierPrefixes::copy(&source, &archive.bucket).await;
+    let names = Some(catalog.namespaces.keys().collect());
+    let prefixes = freshet_server::OwnerNotes::copy(&source, &archive.bucket, names).await;
 
     for (name, error) in &failures {
         println!("{name}: NOT BACKED UP: {}", explain(error));

@@ -211,7 +211,7 @@ impl NodeArguments {
         let records = self.audit.settings(config.name.clone());
         let cluster = ClusterConfig { grace: self.grace, sponsors, ..config };
         if self.member.keys_file.is_some() {
-            let earlier = freshet_server::EarlierPrefixes::read(&bucket).await;
+            let earlier = freshet_server::OwnerNotes::read(&bucket).await;
             let earlier = earlier.context("cannot read the tenants' earlier prefixes")?;
             earlier.apply_to(&keys);
             let following = earlier.follow(host.clone(), bucket.clone(), keys.clone());

@@ -7,6 +7,7 @@ use crate::access::Tenants;
 use crate::fixture::{Folder, settled, until_true};
 use crate::key_lifecycle::{ids, run};
 use crate::tool::tool;
+use crate::verify::{keys, plant};
 
 async fn until_noted(tenants: &Tenants, folder: &str, count: usize) {
     let is_noted = async || tenants.cluster.objects(folder).await.unwrap().len() == count;
@@ -63,13 +64,12 @@ async fn the_bucket_and_its_backups_say_whose_a_tenant_is_once_the_key_file_is_l
 async fn a_node_that_wakes_refuses_a_key_that_was_revoked_during_its_pause() {
     let tenants = Tenants::start().await;
     let node = tenants.cluster.node(1);
-    for _ in 0..3 {
+    for (path, status) in [("/nothing", 404), ("/metrics", 403)].repeat(3) {
         let key = tenants.mint_as_given("leaked --access read --new-tenant").await;
         let clients = Vec::from_iter((0..16).map(|_| tenants.client(1, &key)));
-        let ask =
-            || join_all(clients.iter().map(async |it| it.get("/nothing").await.unwrap().status));
+        let ask = || join_all(clients.iter().map(async |it| it.get(path).await.unwrap().status));
         // Their connections stay open.
-        assert_eq!(ask().await, [404; 16]);
+        assert_eq!(ask().await, [status; 16]);
         node.pause();
         let id = ids(&run(&tenants.file(), "keys list").unwrap()).pop().unwrap();
         run(&tenants.file(), &format!("keys revoke {id}")).unwrap();
@@ -88,10 +88,56 @@ fn a_revocation_reaches_a_key_file_that_is_mounted_by_itself() {
     for access in ["read", "write", "admin"] {
         run(&file, &format!("key {access}er --access {access}")).unwrap();
     }
+    let text = std::fs::read_to_string(&file).unwrap();
+    let edited = text.replace("= \"write\"", "= \"write\" # for now").replace('\n', "\r\n");
+    std::fs::write(&file, edited).unwrap();
     // As a mount does, it leads to the file whatever becomes of its name.
     std::fs::hard_link(&file, &mounted).unwrap();
     for (count, id) in ids(&run(&file, "keys list").unwrap()).iter().enumerate() {
-        run(&file, &format!("keys revoke {id}")).unwrap();
+        for _ in 0..2 {
+            run(&file, &format!("keys revoke {id}")).unwrap();
+        }
         assert_eq!(run(&mounted, "keys list").unwrap().matches("revoked").count(), count + 1);
     }
+}
+
+#[tokio::test]
+async fn a_backup_of_one_tenant_names_no_other() {
+    let (tenants, archive) = (Tenants::start().await, Folder::new());
+    let row = json!({"upsert_rows": [{"id": 7}]}).to_string();
+    for name in ["acme", "rival"] {
+        let client =
+            tenants.client(0, &tenants.mint_as_given(&format!("{name} --access write")).await);
+        let write = async || client.send("POST", "/v2/namespaces/deals", row.clone()).await;
+        settled(write).await.ok().unwrap();
+    }
+    until_noted(&tenants, "tenants/", 2).await;
+    let listed = tool(&tenants.cluster, "keys tenants").await.ok().stdout;
+    let id = listed.lines().find_map(|it| it.strip_prefix("acme")).unwrap().trim();
+    let archive = archive.0.path().display();
+    tool(&tenants.cluster, &format!("backup --to {archive} --prefix @{id}.")).await.ok();
+    let saved = run(&tenants.file(), &format!("keys tenants --bucket {archive}")).unwrap();
+    assert!(saved.contains("acme") && !saved.contains("rival"), "{saved}");
+}
+
+#[tokio::test]
+async fn the_note_of_a_revoked_customer_who_has_left_nothing_stays_deleted() {
+    let tenants = Tenants::start().await;
+    let gone = tenants.mint_earlier("gone --access write --prefix gone-").await;
+    let left = tenants.mint_earlier("left --access write --prefix left-").await;
+    tenants.create(&["left-deals"]).await;
+    until_noted(&tenants, "prefixes/", 2).await;
+    for id in ids(&run(&tenants.file(), "keys list").unwrap()) {
+        run(&tenants.file(), &format!("keys revoke {id}")).unwrap();
+    }
+    for key in [gone, left] {
+        tenants.until_status(&key, 401).await;
+    }
+    for note in keys(&tenants.cluster, "prefixes/").await {
+        plant(&tenants.cluster, &note, None).await;
+    }
+    tenants.cluster.restart_nodes(|_| {}).await;
+    // Both would be stored together.
+    until_noted(&tenants, "prefixes/left-", 1).await;
+    assert_eq!(keys(&tenants.cluster, "prefixes/gone-").await, [""; 0]);
 }

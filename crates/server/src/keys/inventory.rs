@@ -52,24 +52,37 @@ fn alone(entry: &Table) -> String {
     format!("[[key]]\n{entry}")
 }
 
+/// Gives a field another `value`, and so many more spaces after that. What stands around it stays.
+fn set(entry: &mut Table, field: &str, value: &str, padding: usize) {
+    let old = entry.get(field).and_then(Item::as_value).map(Value::decor);
+    let before = old.and_then(|it| it.prefix()?.as_str()).unwrap_or(" ");
+    let after = old.and_then(|it| it.suffix()?.as_str()).unwrap_or_default();
+    entry[field] = Value::from(value).decorated(before, " ".repeat(padding) + after).into();
+}
+
 /// The same file, in which the key of this `id` has no access. Comments and unsound entries stay.
 pub fn revoke_key(key_file: &str, id: &str) -> Result<String, KeyError> {
     let keys_of_id = |text: &str| {
         Vec::from_iter(file::parse(text).into_iter().flatten().filter(|it| id_of(&it.0) == id))
     };
     let revoke_in = |piece: &str| {
-        keys_of_id(piece).pop()?;
+        keys_of_id(piece).into_iter().find(|(_, grant)| grant.access != Access::None)?;
         let mut document = piece.parse::<DocumentMut>().ok()?;
         let entries = document.get_mut("key").and_then(Item::as_array_of_tables_mut)?;
         for entry in entries.iter_mut().filter(|it| !keys_of_id(&alone(it)).is_empty()) {
             // Padded, so that the file can keep its length, and be changed in place.
             let padding = entry["access"].as_str()?.len().saturating_sub(NO_ACCESS.len());
-            entry["access"] = Value::from(NO_ACCESS).decorated(" ", " ".repeat(padding)).into();
-            entry["checksum"] = file::checksum_for(&alone(entry))?.into();
+            set(entry, "access", NO_ACCESS, padding);
+            set(entry, "checksum", &file::checksum_for(&alone(entry))?, 0);
             // It must come first, even in an entry that had none, to outlast a gap after the key's hash.
             entry.sort_values_by(|a, _, b, _| (a != "checksum").cmp(&(b != "checksum")));
         }
-        Some(document.to_string())
+        let text = document.to_string();
+        Some(if piece.contains("\r\n") {
+            text.replace('\r', "").replace('\n', "\r\n")
+        } else {
+            text
+        })
     };
     let pieces = file::pieces(key_file).into_iter();
     let revoked = String::from_iter(pieces.map(|it| revoke_in(it).unwrap_or_else(|| it.into())));

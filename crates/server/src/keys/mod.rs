@@ -41,7 +41,7 @@ pub(crate) use self::grant::{BilledKey, KeyId};
 use self::grant::{KeyDigest, digest, first_word};
 pub use self::inventory::{KeySummary, list_keys, revoke_key};
 pub use self::new_key::{Directory, Owner};
-pub use self::owner_notes::{EarlierPrefixes, noted_tenants};
+pub use self::owner_notes::{OwnerNotes, noted_tenants};
 pub use self::quotas::Quotas;
 use self::shared_space::Holders;
 use crate::reply::Reply;
@@ -154,7 +154,7 @@ impl Keys {
         host.timeout(READ_WAIT, read).await.map_err(|_| unavailable("the key file is being read"))
     }
 
-    /// Holds the keys to the [`EarlierPrefixes`] that have these names.
+    /// Holds the keys to the [`OwnerNotes`] that have these names.
     fn learn<'a>(&self, notes: impl Iterator<Item = &'a str>) {
         let mut holders = self.holders.lock();
         holders.learn(notes);

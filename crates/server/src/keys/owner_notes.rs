@@ -13,14 +13,14 @@ use bytes::Bytes;
 use freshet_api::PrefixHolder;
 use freshet_bucket::Bucket;
 use freshet_host::Host;
-use freshet_model::{Error, TenantId};
+use freshet_model::{Error, Name, TenantId};
 use freshet_storage::errors::unreachable;
-use freshet_storage::list::list_all;
+use freshet_storage::list::{self, list_all};
 use freshet_storage::paths::{PREFIXES, TENANTS};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Keys;
-use super::shared_space::Holders;
+use super::shared_space::{Holders, prefix_of_note};
 
 /// How often a node looks for further notes of prefixes, which another node or a restore may have made.
 const READ_INTERVAL: Duration = Duration::from_secs(10);
@@ -29,12 +29,12 @@ const CONCURRENT_WRITES: usize = 8;
 const MAX_LABEL_BYTES: usize = 96;
 
 /// The keys of the notes of prefixes in one bucket.
-pub struct EarlierPrefixes(BTreeSet<String>);
+pub struct OwnerNotes(BTreeSet<String>);
 
-impl EarlierPrefixes {
+impl OwnerNotes {
     /// Lists them.
     pub async fn read(bucket: &Bucket) -> Result<Self, Error> {
-        list(bucket, PREFIXES).await.map(Self)
+        keys_in(bucket, PREFIXES).await.map(Self)
     }
 
     /// Holds `keys` to them. Call it before any request is served.
@@ -44,10 +44,10 @@ impl EarlierPrefixes {
 
     /// Notes the owners of each key file that is loaded, and applies the notes that others make. Runs for ever.
     pub async fn follow(mut self, host: Host, bucket: Bucket, keys: Keys) {
-        let mut tenants = None;
+        let (mut tenants, mut needless) = (None, BTreeSet::new());
         loop {
             let noted = futures::join!(
-                self.note_prefixes(&bucket, &keys),
+                self.note_prefixes((&host, &bucket), &keys, &mut needless),
                 note_tenants(&bucket, &keys, &mut tenants)
             );
             if let Err(error) = noted.0.and(noted.1) {
@@ -57,8 +57,14 @@ impl EarlierPrefixes {
         }
     }
 
-    /// It costs nothing while no key has a prefix in the shared space.
-    async fn note_prefixes(&mut self, bucket: &Bucket, keys: &Keys) -> Result<(), Error> {
+    /// It costs nothing while no key has a prefix in the shared space. A departed customer who has left no namespace
+    /// gets no note, since an operator may have deleted that on purpose. Such notes are kept in `needless`.
+    async fn note_prefixes(
+        &mut self,
+        (host, bucket): (&Host, &Bucket),
+        keys: &Keys,
+        needless: &mut BTreeSet<String>,
+    ) -> Result<(), Error> {
         if !keys.divide_the_shared_space() {
             return Ok(());
         }
@@ -68,9 +74,17 @@ impl EarlierPrefixes {
             *self = found;
             self.apply_to(keys);
         }
-        let unnoted = keys.holders.lock().unnoted();
+        let [present, mut departed] = keys.holders.lock().unnoted();
+        for note in &departed {
+            if let Some(prefix) = prefix_of_note(note).filter(|_| !needless.contains(note))
+                && list::list(host, bucket, &[prefix], None, 1).await?.names.is_empty()
+            {
+                needless.insert(note.clone());
+            }
+        }
+        departed.retain(|note| !needless.contains(note));
         // Present customers go first, or a node that read only a departed one's note would take them for newcomers.
-        for notes in unnoted.into_iter().filter(|notes| !notes.is_empty()) {
+        for notes in [present, departed].into_iter().filter(|notes| !notes.is_empty()) {
             let notes = BTreeSet::from_iter(notes.iter().map(|it| format!("{PREFIXES}{it}")));
             store(bucket, &notes).await?;
             self.0.extend(notes);
@@ -79,12 +93,23 @@ impl EarlierPrefixes {
         Ok(())
     }
 
-    /// Copies both kinds of note from one bucket to another. It gives the time that nodes there need to apply them.
-    pub async fn copy(from: &Bucket, to: &Bucket) -> Result<Duration, Error> {
+    /// Copies both kinds of note from one bucket to another: all, or those that say whose these `names` are. It gives
+    /// the time that nodes there need to apply them.
+    pub async fn copy(
+        from: &Bucket,
+        to: &Bucket,
+        names: Option<BTreeSet<&Name>>,
+    ) -> Result<Duration, Error> {
+        let names = names.map(|names| BTreeSet::from_iter(names.into_iter().map(Name::as_str)));
+        let is_wanted = |note: &String| {
+            let Some((names, prefix)) = names.as_ref().zip(noted_prefix(note)) else { return true };
+            names.range(&*prefix..).next().is_some_and(|name| name.starts_with(&prefix))
+        };
         let copy = async |folder| {
-            let mut notes = list(from, folder).await?;
+            let mut notes = keys_in(from, folder).await?;
+            notes.retain(is_wanted);
             if !notes.is_empty() {
-                notes = &notes - &list(to, folder).await?;
+                notes = &notes - &keys_in(to, folder).await?;
             }
             store(to, &notes).await.map(|()| !notes.is_empty())
         };
@@ -106,11 +131,20 @@ impl EarlierPrefixes {
 
 /// Each tenant that a cluster's bucket or its backups have a note of, with each name that its keys have had.
 pub async fn noted_tenants(bucket: &Bucket) -> Result<Vec<(TenantId, String)>, Error> {
-    let parse = |key: &String| {
-        let (id, label) = key.strip_prefix(TENANTS)?.split_once('-')?;
-        Some((id.parse().ok()?, String::from_utf8_lossy(&hex::decode(label).ok()?).into_owned()))
-    };
-    Ok(list(bucket, TENANTS).await?.iter().filter_map(parse).collect())
+    Ok(keys_in(bucket, TENANTS).await?.iter().filter_map(|key| noted_tenant(key)).collect())
+}
+
+fn noted_tenant(key: &str) -> Option<(TenantId, String)> {
+    let (id, label) = key.strip_prefix(TENANTS)?.split_once('-')?;
+    Some((id.parse().ok()?, String::from_utf8_lossy(&hex::decode(label).ok()?).into_owned()))
+}
+
+/// How the names begin that the note with this `key` speaks of.
+fn noted_prefix(key: &str) -> Option<String> {
+    match key.strip_prefix(PREFIXES) {
+        Some(note) => prefix_of_note(note).map(Into::into),
+        None => Some(noted_tenant(key)?.0.prefix().into()),
+    }
 }
 
 /// `saved` has the notes that are known to be in the bucket, once that has been listed.
@@ -130,14 +164,14 @@ async fn note_tenants(
     // After a failure it is listed again, so that no note is stored twice.
     let known = match saved.take() {
         Some(known) => known,
-        None => list(bucket, TENANTS).await?,
+        None => keys_in(bucket, TENANTS).await?,
     };
     store(bucket, &(&notes - &known)).await?;
     *saved = Some(notes);
     Ok(())
 }
 
-async fn list(bucket: &Bucket, folder: &str) -> Result<BTreeSet<String>, Error> {
+async fn keys_in(bucket: &Bucket, folder: &str) -> Result<BTreeSet<String>, Error> {
     Ok(list_all(bucket, folder).await?.into_iter().map(|it| it.key).collect())
 }
 

@@ -46,6 +46,11 @@ fn parse_note(name: &str) -> Option<(&str, Tenant, u32, bool)> {
     Some((prefix, Tenant(tenant), handovers.parse().ok()?, is_exclusive))
 }
 
+/// The prefix that the note of this name is for.
+pub(super) fn prefix_of_note(name: &str) -> Option<&str> {
+    parse_note(name).map(|(prefix, ..)| prefix)
+}
+
 impl Holders {
     /// Takes in the notes that have these names.
     pub fn learn<'a>(&mut self, notes: impl Iterator<Item = &'a str>) {

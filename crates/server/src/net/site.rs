@@ -43,6 +43,7 @@ pub struct ServerSettings {
 
 /// Joining takes about a second if the bucket is well.
 const MAX_WAIT_FOR_JOINING: Duration = Duration::from_secs(3);
+const METRICS_PATH: &str = "/metrics";
 const JOINING_POLL: Duration = Duration::from_millis(10);
 /// A request whose body has come within this time is not checked against its key again.
 const KEY_CHECK_LASTS: Duration = Duration::from_micros(100);
@@ -119,6 +120,13 @@ impl Site {
         http: &mut Http,
         connection: &Connection,
     ) -> Option<Response<Bytes>> {
+        let keys = &self.settings.keys;
+        if head.uri.path() == METRICS_PATH
+            && keys.are_overdue_for(&head.headers)
+            && let Err(refusal) = apart(|| keys.await_read(&self.host, &head.headers)).await
+        {
+            return Some(refuse(refusal.into()));
+        }
         Some(match self.answer_at_once(head) {
             Some(denial) if denial.status().is_client_error() => {
                 self.record_refusal(head, connection, denial)
@@ -174,7 +182,7 @@ impl Site {
             "/readyz" => not_ready(),
             "/openapi.json" => Reply::ok(&OPENAPI[..]),
             console::PATH if self.process.get()?.node.is_some() => return Some(console::page()),
-            "/metrics" => return Some(self.metrics(head).unwrap_or_else(refuse)),
+            METRICS_PATH => return Some(self.metrics(head).unwrap_or_else(refuse)),
             _ => return None,
         };
         Some(reply.into_response())

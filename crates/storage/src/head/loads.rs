@@ -108,9 +108,14 @@ impl UnfinishedLoads {
         Ok(present)
     }
 
-    /// Forgets a load that is committed or given up.
+    /// Forgets a load that is committed. That overtakes any other which shared its note.
     pub fn end(&mut self, id: LoadId) {
         self.notes.retain(|note| note.id != id.0);
+    }
+
+    /// Forgets a load that is given up, if it has a label. Those without share a note, which another may still need.
+    pub fn give_up(&mut self, id: LoadId) {
+        self.notes.retain(|note| note.id != id.0 || note.label.is_none());
     }
 
     /// Forgets those that are too old at this time of day.
@@ -155,6 +160,15 @@ mod tests {
             begin(&mut loads, (label, None), 3, 0).unwrap();
             begin(&mut loads, (label, Some(0)), 4, 0).unwrap();
         }
+    }
+
+    #[test]
+    fn a_load_that_is_given_up_hides_no_other() {
+        let mut loads = UnfinishedLoads::default();
+        begin(&mut loads, (None, None), 1, 0).unwrap();
+        begin(&mut loads, (None, None), 2, 0).unwrap();
+        loads.give_up(LoadId(2));
+        assert!(loads.are_under_way());
     }
 
     #[test]

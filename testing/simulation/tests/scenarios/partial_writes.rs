@@ -102,3 +102,15 @@ fn a_delete_by_filter_lets_no_older_version_past_the_condition_of_its_upserts() 
         assert_eq!(repeat(body, untouched()), (vec![expected], left));
     }
 }
+
+#[test]
+fn a_partial_replacement_under_a_condition_on_versions_is_not_stopped_by_its_own_rows() {
+    let body = json!({
+        "delete_by_filter": ["held", "Eq", false], "delete_by_filter_allow_partial": true,
+        "upsert_rows": rows(1_000..1_002, 2),
+        "upsert_condition": ["version", "Lt", {"$ref_new": "version"}],
+    });
+    let (statuses, left) = repeat(body, untouched());
+    assert!(statuses.len() > 1 && statuses.iter().all(|it| *it == 200), "{statuses:?}");
+    assert_eq!(left, 0);
+}

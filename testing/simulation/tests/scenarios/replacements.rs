@@ -129,3 +129,35 @@ fn a_head_and_floor_from_before_a_load_are_ruled_out_and_get_none_of_it_collecte
     });
     told.unwrap();
 }
+
+#[test]
+fn a_purge_also_removes_the_deleted_rows_that_a_copy_brings_back_meanwhile() {
+    tell(
+        |plan| plan.settings.grace = ms(30_000),
+        async |client| {
+            create(client).await;
+            client.await_index(NAME).await;
+            client.perform(NAME, remove(7)).await;
+            sleep(10 * MINUTE).await;
+            let copy = async |from: &str, to: &str| {
+                let body = json!({"copy_from_namespace": from});
+                client.manage("POST", format!("/v2/namespaces/{to}"), body).await;
+            };
+            let holding = |name| {
+                let folder = format!("namespaces/{name}/");
+                holding_row_7(client).iter().any(|key| key.starts_with(&folder))
+            };
+            copy(NAME, "branch").await;
+            assert!(holding("branch"));
+            client.perform(NAME, Operation::Purge).await;
+            sleep(ms(10_000)).await;
+            client.perform(NAME, Operation::Delete).await;
+            copy("branch", NAME).await;
+            assert_eq!(purge_status(client, NAME).await["is_purging"], true);
+            client.perform("branch", Operation::Purge).await;
+            sleep(30 * MINUTE).await;
+            assert_eq!(purge_status(client, NAME).await["is_purging"], false);
+            assert!(!holding(NAME));
+        },
+    );
+}

@@ -125,7 +125,7 @@ impl Loads {
         let beginning = Beginning { id, terms: &terms, key, now: context.bucket.time_of_day() };
         let note = |head: &mut Head| {
             let basis = head.loads.begin(beginning, since)?;
-            let schema = schema.inspect_err(|_| head.loads.end(id))?;
+            let schema = schema.inspect_err(|_| head.loads.give_up(id))?;
             head.note_staging();
             Ok::<_, Error>((basis, Draft::new(schema)))
         };
@@ -293,7 +293,7 @@ impl Loads {
     pub async fn abort(&self, call: &Call, id: LoadId) -> Result<(), Error> {
         self.table.lock().end(id);
         let owner = (&self.tenure, &self.collector);
-        load_notes::edit(owner, call.deadline, move |notes| notes.end(id)).await
+        load_notes::edit(owner, call.deadline, move |notes| notes.give_up(id)).await
     }
 
     /// Abandons the loads that cannot commit or that nobody has come back for, and says whether any is under way.

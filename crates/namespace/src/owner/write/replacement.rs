@@ -140,7 +140,12 @@ impl Replacement {
         // A copy only fills a namespace, so what was chosen for that stays.
         let (pinned_replicas, mut within) = (head.pinned_replicas, head.purging.within);
         let retention = self.properties.retention.or(head.properties.retention);
-        let mut may_have_purged_rows = provenance == Provenance::OwnPast;
+        let mut may_have_purged_rows = match provenance {
+            Provenance::Load(_) => false,
+            Provenance::OwnPast => true,
+            // Its source may itself be a copy of this name.
+            Provenance::Elsewhere => !self.hidden_since.is_empty(),
+        };
         if let Some(deletion) = self.undoes {
             // Only the restore point has kept its segments from being collected.
             let point = head.undeletable(now).filter(|_| head.deleted_at == Some(deletion));

@@ -297,14 +297,18 @@ impl Resolver<'_> {
     }
 
     /// A row that is deleted first is new to its upsert. So a condition such as "only if newer" would protect nothing.
+    /// The write is refused unless the condition sees no difference between the two rows, as in a repeat.
     fn check_voids_no_comparison(&self, deleted: &[Id]) -> Result<(), Unresolved> {
         let condition = self.batch.upsert_condition.as_ref();
         let Some(condition) = condition.filter(|it| it.reads_incoming()) else { return Ok(()) };
         let upserts = self.batch.upserts.iter();
         let rows = Vec::from_iter(upserts.filter(|row| deleted.binary_search(&row.id).is_ok()));
         let stored = self.documents(&Vec::from_iter(rows.iter().map(|row| row.id.clone())))?;
-        for (row, old) in rows.into_iter().zip(stored) {
-            if !old.map_or(Ok(true), |old| condition.decide(&old, Some(row)))? {
+        for (row, old) in
+            rows.into_iter().zip(&stored).filter_map(|(row, old)| Some((row, old.as_ref()?)))
+        {
+            let differs = || condition.holds(row, Some(old)) || condition.holds(row, Some(row));
+            if !condition.decide(old, Some(row))? && differs() {
                 let problem = "`upsert_condition` fails for a row that `delete_by_filter` would take \
                                first: to guard the whole write, use `write_condition`";
                 return Err(Error::Invalid(problem.into()).into());
