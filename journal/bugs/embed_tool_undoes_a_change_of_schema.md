@@ -22,6 +22,8 @@ It declares once. Each patch names the vector's model, and sets the vector only 
 namespace's life nor its schema's history matters. The tool ends only after a pass that finds nothing to do, and checks that the model still fills the
 vector.
 
+It also halves a batch that is refused, to find a text that the model will not take. It does the other rows, and then fails and names that one.
+
 ## Cost
 
 One more pass over the rows that lack the vector, and one request less for each batch. The tool needs nodes of this release.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Harm:** lost data
 - **Found by:** an independent tester of the manual
-- **Test:** `an_array_that_is_cut_short_fails_its_import` in `crates/freshet/tests/cluster/import_nested.rs`
+- **Test:** `test_the_recipe_writes_all_points_or_a_file_that_no_import_takes` in `tests/docs/test_qdrant_recipe.py`
 
 ## How it showed
 

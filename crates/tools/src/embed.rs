@@ -4,6 +4,7 @@
 //! knows. Each patch then sets the vector only of a row that lacks it and still has the text that was read, so it
 //! can never undo a write. The rows themselves say what is left to do, so a run that was stopped is simply run again.
 
+use std::cell::RefCell;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,10 +17,12 @@ use serde_json::{Value, json};
 
 use crate::declarations::embedded_vectors;
 use crate::progress;
-use crate::remote::{Connection, Life, NOT_A_NODE, Remote, accepted};
+use crate::remote::{Connection, Life, NOT_A_NODE, Remote, accepted, json_of};
 
 /// The last pass must find nothing to do. Only another writer can leave work for a second.
 const MAX_PASSES: usize = 5;
+/// A model that refuses more texts than this is taken to refuse all.
+const MAX_REFUSED_ROWS: usize = 20;
 
 /// The flags of `freshet embed`.
 #[derive(clap::Args)]
@@ -64,7 +67,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let mut failures = 0;
         for name in &names {
             let bar = progress::bar(name.as_str());
-            let filling = Filling { arguments: &arguments, remote: &remote, name, bar: &bar };
+            let filling = Filling {
+                arguments: &arguments,
+                remote: &remote,
+                name,
+                bar: &bar,
+                refused: RefCell::default(),
+            };
             let ending = filling.run().await;
             bar.finish_and_clear();
             failures += usize::from(ending.is_err());
@@ -84,6 +93,8 @@ struct Filling<'a> {
     remote: &'a Remote,
     name: &'a Name,
     bar: &'a ProgressBar,
+    /// The ids of the rows whose texts the model has refused.
+    refused: RefCell<Vec<Value>>,
 }
 
 impl Filling<'_> {
@@ -150,6 +161,8 @@ impl Filling<'_> {
                 HumanCount(lacking)
             ));
         }
+        let refused = Value::from(self.refused.take());
+        ensure!(refused == json!([]), "the model refuses the texts of these rows: {refused}");
         Ok(found_any)
     }
 
@@ -201,6 +214,13 @@ impl Filling<'_> {
         if matches!(reply.status, 400 | 413) && patches.len() > 1 {
             let (first, second) = patches.split_at(patches.len() / 2);
             return Ok(Box::pin(self.fill(first)).await? + Box::pin(self.fill(second)).await?);
+        }
+        let by_model = |error: &str| error.starts_with(&format!("the model `{model}`"));
+        let is_refused =
+            reply.status == 400 && json_of(&reply)["error"].as_str().is_some_and(by_model);
+        if is_refused && self.refused.borrow().len() < MAX_REFUSED_ROWS {
+            self.refused.borrow_mut().push(patches[0]["id"].clone());
+            return Ok(0);
         }
         let reply = accepted(reply).with_context(|| format!("at the row {}", patches[0]["id"]))?;
         serde_json::from_slice::<Value>(&reply)?["rows_affected"].as_u64().context(NOT_A_NODE)

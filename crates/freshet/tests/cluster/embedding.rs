@@ -79,10 +79,16 @@ async fn a_text_that_is_too_long_for_its_model_is_cut_or_refused_but_is_no_outag
     let texts = ["a".repeat(900), "b".repeat(1_600), "c".into()];
     let rows =
         Value::from_iter(texts.iter().zip(0..).map(|(it, id)| json!({"id": id, "text": it})));
-    write(&cluster, "m", json!({"schema": embedded("strict"), "upsert_rows": rows})).await;
-    let vectors = exported(&cluster, "m").await.1.into_iter().map(|mut it| it["v"].take());
-    let read = [&texts[0], &texts[1][..900], &texts[2]].map(|it| vector_of("strict", it));
-    assert_eq!(Vec::from_iter(vectors), read);
+    for model in ["strict", "curt"] {
+        write(&cluster, model, json!({"schema": embedded(model), "upsert_rows": rows})).await;
+        let vectors = exported(&cluster, model).await.1.into_iter().map(|mut it| it["v"].take());
+        let read = [&texts[0], &texts[1][..900], &texts[2]].map(|it| vector_of(model, it));
+        assert_eq!(Vec::from_iter(vectors), read);
+    }
+    write(&cluster, "m", json!({"upsert_rows": rows})).await;
+    tool(&cluster, "embed m --text text --model mute --into v").await.failed("these rows: [1]");
+    let has_vector = exported(&cluster, "m").await.1.into_iter().map(|it| it["v"].is_array());
+    assert_eq!(Vec::from_iter(has_vector), [true, false, true]);
     let (status, reply) =
         post(&cluster, "n", json!({"schema": embedded("mute"), "upsert_rows": rows})).await;
     assert!(status == 400 && reply.to_string().contains("max_text_bytes"), "{reply}");

@@ -179,9 +179,3 @@ async fn a_large_multi_vector_is_imported_though_its_export_has_more_digits() {
     tool_with_input(&cluster, "import b -", &export).await.ok();
     assert!(tool(&cluster, "export b").await.ok().stdout == export);
 }
-
-#[tokio::test]
-async fn an_array_that_is_cut_short_fails_its_import() {
-    let cluster = Cluster::start(1, &[]).await;
-    tool_with_input(&cluster, "import a -", r#"[{"id": 1}"#).await.failed("before its array does");
-}

@@ -15,7 +15,8 @@ use crate::import_export::save;
 /// | `noisy` | never gives the same numbers twice |
 /// | `slow` | never answers over 8 texts |
 /// | `strict`, `mute` | fail on a text of over 1,000 bytes, with and without a reason |
-const MODELS: [&str; 6] = ["old", "new", "noisy", "slow", "strict", "mute"];
+/// | `curt` | refuses such a text, with a reason |
+const MODELS: [&str; 7] = ["old", "new", "noisy", "slow", "strict", "mute", "curt"];
 
 #[derive(Default)]
 pub struct ModelServer {
@@ -83,6 +84,7 @@ impl ModelServer {
             "new" => drop(self.gate.read().await),
             "slow" if texts.len() > 8 => std::future::pending().await,
             "strict" if has_long => return (500, "input is too large to process".into()),
+            "curt" if has_long => return (400, "over the maximum context length".into()),
             "mute" if has_long => return (500, String::new()),
             _ => {}
         }

@@ -1,6 +1,6 @@
 //! Gets one batch past a server that fails on a long text, where most would read only its start.
 //!
-//! Such a server answers 500 for the whole call. If that passed for an outage, one text would fail its write, and every
+//! Such a server fails the whole call, and some do so with a 500. One text would then fail its write, and every
 //! reranked query that finds it, for ever. A text is cut only if the server itself says that it is too long, since a
 //! passing failure must never change a vector.
 

@@ -234,6 +234,7 @@ impl Model {
         let failure = || self.failure(&format!("failed (HTTP {status})"), "");
         match status {
             429 => self.busy("has reached its provider's limit").into(),
+            400 | 413 | 422 | 500 if wire::says_too_long(reply) => Fault::TooLong,
             400 | 413 | 422 => {
                 self.note_failure("refused its input", &status.to_string());
                 let name = &self.name;
@@ -241,7 +242,6 @@ impl Model {
                     "the model `{name}` refused a text, or the vectors' length (HTTP {status})"
                 )))
             }
-            500 if wire::says_too_long(reply) => Fault::TooLong,
             500 => Fault::Unexplained(failure()),
             _ => failure().into(),
         }

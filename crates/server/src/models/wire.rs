@@ -64,7 +64,7 @@ pub(super) fn reranking_request(
     json!({"model": model, "query": input(query), "documents": texts}).to_string().into()
 }
 
-/// Whether the reply to a failed call blames the length of a text, as llama.cpp's and Ollama's do.
+/// Whether the reply to a failed call blames the length of a text, as llama.cpp's does.
 pub(super) fn says_too_long(reply: &[u8]) -> bool {
     const READ_BYTES: usize = 4096;
     let start = String::from_utf8_lossy(&reply[..reply.len().min(READ_BYTES)]);
