@@ -1,4 +1,4 @@
-"""A vector store for LlamaIndex, which has none of its own for this API. Copy the class into your program.
+"""A vector store for LlamaIndex, which has none of its own for this API. Copy the classes into your program.
 
     pip install turbopuffer llama-index-core
     TURBOPUFFER_API_KEY=KEY python examples/llamaindex.py http://127.0.0.1:8080
@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from llama_index.core import Document, MockEmbedding, VectorStoreIndex
+from llama_index.core.retrievers import VectorIndexRetriever
 from llama_index.core.schema import BaseNode
 from llama_index.core.vector_stores.types import (
     BasePydanticVectorStore,
@@ -91,10 +92,17 @@ class FreshetStore(BasePydanticVectorStore):  # type: ignore[misc]
         return VectorStoreQueryResult(nodes, [1 - row["$dist"] for row in rows], [row.id for row in rows])
 
 
+class FreshetIndex(VectorStoreIndex):  # type: ignore[misc]
+    """Searches the whole store. Once it is given an image or an index node, a plain index searches only those."""
+
+    def as_retriever(self, **options: Any) -> VectorIndexRetriever:
+        return VectorIndexRetriever(self, callback_manager=self._callback_manager, object_map=self._object_map, **options)
+
+
 if __name__ == "__main__":
     store = FreshetStore(namespace=Turbopuffer(base_url=sys.argv[1]).namespace("llamaindex-notes"))
     # Put your own model in the place of this one.
-    index = VectorStoreIndex.from_vector_store(store, embed_model=MockEmbedding(embed_dim=8))
+    index = FreshetIndex.from_vector_store(store, embed_model=MockEmbedding(embed_dim=8))
     index.insert(Document(text="Rent is due monthly.", id_="new", metadata={"year": 2024}))
     index.insert(Document(text="Rent is due weekly.", id_="old", metadata={"year": 1998}))
     recent = MetadataFilters(filters=[MetadataFilter(key="year", operator=">=", value=2000)])

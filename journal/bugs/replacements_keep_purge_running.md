@@ -17,7 +17,7 @@ With a replacement every 25 s, the purged row left the bucket after 34 s, and `i
 
 A purge covers what was deleted before it was asked for, and keeps its stage. The head notes that the name has had rows since, and such a purge gives no `purged_at`.
 
-It does begin again when rows may come back from before it: in a restore, in a copy of the name's own past, and in the undeletion of a state that was not yet rewritten. The first wrong guess was to tell those by the dates of their hidden rows. A copy that was staged before the request has ordinary dates.
+It does begin again when rows may come back from before it: in a restore, in a copy of the name's own past or [one with deleted rows](rewind_ends_purge_early.md), and in the undeletion of a state that was not yet rewritten. The first wrong guess was to tell those by the dates of their hidden rows. A copy that was staged before the request has ordinary dates.
 So a loop of restores, or of copies of its own past, can still prolong a purge.
 
 ## Cost

@@ -7,7 +7,8 @@ import sys
 import uuid
 from pathlib import Path
 
-from llama_index.core.schema import TextNode
+from llama_index.core import Document, MockEmbedding
+from llama_index.core.schema import ImageDocument, TextNode
 from llama_index.core.vector_stores.types import MetadataFilter, MetadataFilters, VectorStoreQuery
 from turbopuffer import Turbopuffer
 
@@ -45,3 +46,12 @@ def test_filters_mean_what_they_do_in_llamaindex():
     for key, operator, value, ids in [("year", "<", 2000, ["a"]), ("id", "==", "7", ["a"]), ("court", "==", "high", [])]:
         filters = MetadataFilters(filters=[MetadataFilter(key=key, operator=operator, value=value)])
         assert store.query(VectorStoreQuery(query_embedding=[1, 0], similarity_top_k=9, filters=filters)).ids == ids
+
+
+def test_an_image_hides_no_text():
+    example = runpy.run_path(EXAMPLE)
+    store = example["FreshetStore"](namespace=Turbopuffer(base_url=URL).namespace(uuid.uuid4().hex))
+    index = example["FreshetIndex"].from_vector_store(store, embed_model=MockEmbedding(embed_dim=8))
+    index.insert(Document(text="lease"))
+    index.insert(ImageDocument(text="scan"))
+    assert sorted(found.text for found in index.as_retriever(similarity_top_k=9).retrieve("rent")) == ["lease", "scan"]

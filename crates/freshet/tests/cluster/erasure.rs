@@ -41,6 +41,10 @@ async fn erasing_a_prefix_purges_its_past_too_and_lists_what_it_spared() {
         let [deleted, purged] = ["deleted_at", "purged_at"].map(|it| status[it].as_str().unwrap());
         assert!(report.contains(&format!("erased {name}: deleted {deleted}, purged {purged}")));
     }
+    tool(&cluster, "import acme-a missing.ndjson --replace").await.failed("missing.ndjson");
+    assert!(
+        call(&cluster, "GET", "/v1/namespaces/acme-a/purge", "").await["purged_at"].is_string()
+    );
     let again = tool(&cluster, "erase --prefix acme-").await.ok().stdout;
     assert!(again.len() == report.len() && again.lines().all(|it| report.contains(it)), "{again}");
     for name in ["acme2", "acme-held", "z"] {

@@ -155,6 +155,8 @@ async fn send(arguments: &Arguments, import: Import<'_>, bar: &ProgressBar) -> R
     if !(must_load || may_load && input.bytes() >= LEAST_BYTES_TO_LOAD) {
         return through_log(arguments, &import, bar).await;
     }
+    // To begin a load is to use its name, which then no longer counts as purged.
+    input.check_exists()?;
     let terms = Terms { label: input.label(), replaces, can_read_again };
     let rows = || open(arguments, import.typed(), bar);
     match load::run(&import, &terms, rows, bar).await {

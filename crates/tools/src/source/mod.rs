@@ -85,6 +85,14 @@ impl Input {
             .all(|path| path != "-" && (path.is_file() || path.is_dir()))
     }
 
+    /// Fails if any of it is missing.
+    pub fn check_exists(&self) -> Result<()> {
+        for path in self.paths.iter().chain(&self.attributes).filter(|path| *path != "-") {
+            path.metadata().with_context(|| format!("reading {}", path.display()))?;
+        }
+        Ok(())
+    }
+
     /// The size of its files, as far as that can be told without reading them.
     pub fn bytes(&self) -> u64 {
         let files = self.find(&self.paths, self.format).map_or_else(|_| Vec::new(), |it| it.0);
