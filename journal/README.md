@@ -23,7 +23,7 @@ The testers and reviewers that these pages mention were language models.
 - [Where the documents contradicted each other](contradictions.md)
 - [What changed up to `e61725e3`](earlier-changes.md)
 - [What changed after it](later-changes.md)
-- [The steps of each upgrade, up to `78f40ed8`](earlier-upgrades.md)
+- [The steps of each upgrade, up to `dae61b6f`](earlier-upgrades.md)
 - [What the corrections cost](cost-of-corrections.md)
 
 ## The log, ownership and freshness
@@ -43,6 +43,7 @@ The testers and reviewers that these pages mention were language models.
 - [Late duplicates](late-duplicates.md)
 - [Deferrals and probes](deferrals-and-probes.md)
 - [One rule for resends](one-rule-for-resends.md)
+- [Sealed calls](sealed-calls.md)
 - [One cluster, one location](locations.md)
 - [Hedging, retries and time limits](hedging.md)
 - [Deadly requests: deleting the witnesses](deadly-requests.md)
@@ -63,6 +64,7 @@ The testers and reviewers that these pages mention were language models.
 - [A budget of PUTs for many busy namespaces](put-budget.md)
 - [Bulk loads: merging postings, and what bounds one namespace](bulk-loads.md)
 - [Bulk loads that bypass the log](loads-past-the-log.md)
+- [A load's condition lives in the head](load-conditions.md)
 - [Cheaper ingestion](cheaper-ingestion.md)
 - [Ten thousand rows a second into one namespace](hot-ingestion.md)
 - [What staging costs, and a batch's CPU once more](cost-of-staging.md)
@@ -75,11 +77,13 @@ The testers and reviewers that these pages mention were language models.
 - [Backups](backups.md)
 - [What is new: stamps on rows, and notes of changed names](whats-new.md)
 - [A backup that follows](following-backups.md)
+- [Following the change notes by numbers](notes-by-numbers.md)
 - [Chinese, Japanese and Korean text](east-asian-text.md)
 - [Customer-managed keys](customer-keys.md)
 - [A lease on a customer's key](key-leases.md)
 - [Outlines: a deletion under a revoked key forgets no call](outlines.md)
 - [Ordinary metadata: JSON, and integers that widen](ordinary-metadata.md)
+- [One schema says what a value means](one-schema.md)
 - [Documents: guards and subqueries](documents.md)
 
 ## Vector search and recall
@@ -136,6 +140,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Beyond memory: what to keep, and what a query then costs](beyond-memory.md)
 - [Memory for what saves most, and rows measured where they land](rows-where-they-land.md)
 - [A node's memory when the data does not fit](memory.md)
+- [Memory for values that a schema makes](metered-memory.md)
 - [Cold opens](cold-opens.md)
 - [First requests in two round trips](first-requests.md)
 - [A visit to an idle namespace](idle-visits.md)
@@ -176,6 +181,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Listing, revoking and limiting keys](key-lifecycle.md)
 - [A tenant is an id](tenant-ids.md)
 - [Tokens that carry a filter](filter-tokens.md)
+- [A query's envelope](envelopes.md)
 - [Embedding and reranking](embedding.md)
 - [One record for each request: the audit log, usage and slow queries](request-records.md)
 - [Usage is counted at the commit, and each row's size is stored](usage-at-the-commit.md)

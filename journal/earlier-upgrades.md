@@ -1,7 +1,73 @@
-# The steps of each upgrade, up to `78f40ed8`
+# The steps of each upgrade, up to `dae61b6f`
 
 This was the changelog until then. Each section lists what a program or an operator had to change for that build, newest first. Later builds have undone some of it, so
 read [the changelog](../CHANGELOG.md) too. [The manual](../docs/operating/upgrading.md#from-older-builds) says how to move an older build's data today.
+
+## Upgrading to `format-8`
+
+Restart [one process at a time](../docs/operating/upgrading.md). You can roll back to `78f40ed8` until you run
+`freshet features --enable format-8`. [Older builds](../docs/operating/upgrading.md#from-older-builds) need a full stop.
+
+**Operators**
+
+- Remove `--lease`. The alert `FreshetLeaseLost` is now `FreshetOftenUnready`, and `lease_ms` has left the status. Add
+  `FreshetBucketUnreachable`, since nodes stay ready in an outage.
+- Losing several machines at once can now [need `freshet fence`](../docs/operating/failures.md#what-recovers-by-itself),
+  unless you give `--exclusive-name`, `--presume-dead-after` or `--sponsors 0`. Never fence a process that may only be
+  cut off.
+- Back up the key file, which alone says who new tenants are. A new key to existing namespaces needs `--shared` or
+  `--tenant NAME`.
+- Stop every process before you repoint the store's endpoint. Unset `AWS_CHECKSUM_ALGORITHM` if your store ignores
+  checksums.
+- On Google, turn soft delete off and give `--soft-delete-is-off`, or no purge is called done.
+- If your newest backup has parts from before `format-7`, back up to a new place.
+
+**Clients**
+
+- Send `"offset": 0` or `"after": null` with a first page.
+- A current SDK's change ends with a GET, which proxies must pass on. A client of your own that sends both
+  `Prefer: respond-async` and `X-Stainless-Retry-Count` must fetch the reply's `Location`.
+- From older SDKs and plain HTTP, [send an `Idempotency-Key`](../docs/api/resends.md). That page says when a 424 or a 503
+  calls for a new one.
+
+### Added
+
+- [`freshet serve`](../docs/start/serving.md), a whole database in one process, which
+  [a wheel](../docs/start/installing.md#from-python) starts from Python.
+- [Embedding and reranking](../docs/api/models.md), [sparse vectors and multi-vectors](../docs/api/sparse-and-multi.md), and
+  tokenizers for Chinese, Japanese and Korean.
+- [Nested JSON](../docs/api/json.md), ids of 512 bytes, and
+  [subqueries and conditions on whole writes](../docs/api/documents.md).
+- [Facets, near-copies, "more like these" and profiles](../docs/api/results.md), `cluster_share`, `among`, and
+  [polling for changes](../docs/api/whats-new.md).
+- [Tenants](../docs/operating/access.md) with names of their own, and [tokens](../docs/api/tokens.md) that carry a filter.
+- [Bulk loads](../docs/tools.md#bulk-loads), [continuous backups](../docs/operating/backups.md#following), an autoscaler, and
+  a console page for each namespace.
+- Cached queries [go on while the bucket is down](../docs/operating/failures.md#a-bucket-that-is-slow-or-gone). Throttling
+  no longer keeps a cluster down, and a slow node hands its namespaces over.
+
+### Faster
+
+- A write takes one round trip to the bucket instead of two.
+  [Two faults of a store](../docs/guarantees.md#when-an-assumption-is-broken) can now go unreported.
+- By default a cached query no longer waits for the bucket. A first request to an idle namespace takes two round trips.
+- Vector search takes a tenth to a half less CPU, and indexing a quarter to two fifths less. Imports run twice as fast.
+  Filtered queries beside a large backlog have a lower p99.
+- Followers pass large writes on, so a namespace that ingests quickly can have more replicas. Queries avoid a replica
+  whose disk is busy.
+
+### Changed
+
+- A fraction widens an `int`, unless the write declares `int`. Imports keep objects as `json`, unless you give
+  `--flatten`.
+- A repeated request no longer gets a 409. An `Idempotency-Key` gets its first answer for a day.
+- Pages are exact, and take two to four times as long as plain `ANN`. `recall_target` now sets the effort: 0.99 is the
+  earlier one.
+- A write's filters cut times to milliseconds. An offset of 24 hours or more gets a 400, as does any `Transfer-Encoding`
+  but `chunked`.
+- Usage counts each write once, and leaves out deleted rows. `branching` is shown only to keys that reach the parent.
+- A store that fails under a customer's key gives a 503, and only its refusal a 424.
+- `bench bulk-load` is now `bench bulk-writes`.
 
 ## Upgrading to `format-7`
 

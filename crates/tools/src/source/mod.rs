@@ -88,7 +88,7 @@ impl Input {
     /// Fails if any of it is missing.
     pub fn check_exists(&self) -> Result<()> {
         for path in self.paths.iter().chain(&self.attributes).filter(|path| *path != "-") {
-            path.metadata().with_context(|| format!("reading {}", path.display()))?;
+            path.metadata().with_context(|| record::reading(path))?;
         }
         Ok(())
     }
