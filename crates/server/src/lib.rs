@@ -23,8 +23,10 @@ mod background;
 mod bodies;
 mod changes;
 mod console;
+mod copy_start;
 mod deferral;
 mod endpoint;
+mod examples;
 mod facts;
 mod fanout;
 mod filtered;
@@ -43,6 +45,7 @@ mod models;
 pub mod net;
 mod node;
 mod operations;
+mod origin;
 mod packed;
 mod records;
 mod reply;
@@ -50,13 +53,14 @@ mod routing;
 mod sealing;
 mod sender;
 mod status;
+mod steady_vectors;
 mod step;
 
 pub use arriving::limit_arriving_messages;
 pub use indexer::IndexerNode;
 pub use keys::{
     Access, Directory, EarlierPrefixes, Grant, KeyError, KeySummary, Keys, Owner, Quotas, Scope,
-    list_keys, may_begin_a_name, revoke_key,
+    list_keys, may_begin_a_name, noted_tenants, revoke_key,
 };
 pub use limits::Limits;
 pub use models::{ModelAddress, ModelEndpoint, Models, ModelsError, NoReply};

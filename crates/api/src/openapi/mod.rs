@@ -142,7 +142,7 @@ fn parameters() -> Value {
         "prefix": parameter("prefix", "query", string(), "Only names that start with this."),
         "page_size": parameter("page_size", "query", page_size, "At most this many names."),
         "limit": parameter("limit", "query", integer_up_to(MAX_LISTED_NAMES), "In place of `page_size`, for longer pages."),
-        "include": parameter("include", "query", one_of(&["usage", "deleted"]), "Sizes, or also deleted namespaces."),
+        "include": parameter("include", "query", one_of(&["usage", "deleted", "holds"]), "Sizes, or also deleted namespaces. `holds` keeps legal holds under `changed_since`."),
         "changed_since": parameter("changed_since", "query", with(string(), "format", "date-time"), "Only namespaces that may have changed since then."),
         "cursor": parameter("cursor", "query", string(), "The `next_cursor` of the page before."),
         "Idempotency-Key": parameter(
@@ -167,6 +167,8 @@ fn operation(
     if parameters.contains(&"Idempotency-Key") {
         let deferred = "Only under an SDK's `Prefer: respond-async`. Nothing is applied until `Location` is fetched.";
         responses["202"] = json!({"description": deferred});
+        let repeat = "Only for a repeat with no key that came through a proxy. Nothing is applied unless this is followed.";
+        responses["307"] = json!({"description": repeat});
     }
     let parameters: Vec<_> = parameters.iter().map(|name| refer("parameters", name)).collect();
     let mut operation = json!({

@@ -107,7 +107,7 @@ pub struct Grant {
     pub(crate) no_delete: bool,
     #[serde(skip)]
     pub(crate) expires: Option<Timestamp>,
-    /// Set if it is a token's. Its requests carry the filter in their bodies, and no grant.
+    /// Set if it is a token's. Its requests carry the filter in their envelopes, and no grant.
     #[serde(skip)]
     pub(crate) claims: Option<Box<Claims>>,
 }
@@ -225,16 +225,20 @@ impl Grant {
         // Several are one list, which is no id. So a client cannot put its own before a gateway's.
         let values = headers.get_all(TENANT_HEADER).iter().map(|it| it.to_str().unwrap_or(""));
         let id: TenantId = Vec::from_iter(values).join(",").parse()?;
+        // A token's tenant was settled when it was made, since that decides what the names in its filter mean.
+        if self.claims.is_some() {
+            return if self.tenant_id == Some(id) { Ok(self) } else { Err(forbidden()) };
+        }
         self.within(id).map(Arc::new).ok_or_else(forbidden)
     }
 
     /// The same for one tenant, if it reaches them all.
-    fn within(&self, id: TenantId) -> Option<Self> {
+    pub(crate) fn within(&self, id: TenantId) -> Option<Self> {
         let (tenant_id, prefixes) = (Some(id), vec![id.prefix().into()]);
         (self.prefixes == [""]).then(|| Self { tenant_id, prefixes, ..self.clone() })
     }
 
-    /// What a token of this key allows. `None` if the key itself no longer could make it.
+    /// What a token of this key allows. That is nothing if the key is revoked, but its record still names that.
     pub(super) fn narrowed_to(&self, claims: Claims) -> Option<Self> {
         let grant = match claims.tenant_id {
             same if same == self.tenant_id => self.clone(),
@@ -242,8 +246,8 @@ impl Grant {
         };
         let end = Timestamp::from_millisecond(claims.expires_ms).ok()?;
         let expires = Some(self.expires.map_or(end, |own| own.min(end)));
-        let narrowed = Self { access: Access::Read, expires, claims: Some(claims.into()), ..grant };
-        self.access.includes(Access::Read).then_some(narrowed)
+        let access = if self.access.includes(Access::Read) { Access::Read } else { Access::None };
+        Some(Self { access, expires, claims: Some(claims.into()), ..grant })
     }
 
     /// The full name of the namespace that its requests call `name`. It need not [cover](Self::covers) that.

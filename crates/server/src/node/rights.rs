@@ -12,24 +12,23 @@ use super::Node;
 use crate::authorized::Authorized;
 use crate::deferral::Token;
 use crate::endpoint::{Endpoint, Operation, fetched_token};
-use crate::identity;
 use crate::keys::quotas::CountedConnection;
 use crate::keys::{Access, Grant};
 use crate::reply::Reply;
+use crate::{identity, origin};
 
 impl Node {
     /// Checks all that can be checked before the body is read, the key first.
     pub(crate) fn authorize(&self, head: &Head) -> Result<Authorized, Reply> {
         let authorized = self.check_key(head)?;
-        if authorized.change() == Some(Operation::Delete)
-            && head.uri.query().is_some_and(|it| !it.is_empty())
-        {
+        let parameters = origin::own_parameters(head);
+        if authorized.change() == Some(Operation::Delete) && !parameters.is_empty() {
             let rule = "DELETE removes the whole namespace, and takes no parameters: \
                         to delete some rows, send a write with `deletes` or `delete_by_filter`";
             return Err(Error::Invalid(rule.into()).into());
         }
         if authorized.change().is_some() {
-            freshet_api::check_no_parameters(head.uri.query().unwrap_or(""))?;
+            freshet_api::check_no_parameters(parameters)?;
         }
         if self.owner().limits.requires_idempotency_key
             && authorized.changes_state()
@@ -49,14 +48,14 @@ impl Node {
     pub(crate) fn check_key(&self, head: &Head) -> Result<Authorized, Reply> {
         let now = || self.owner().host.wall_time();
         let grant = self.0.keys.authenticate(&head.headers, now).or_else(|refusal| {
-            match self.find_token(head).ok_or(refusal)? {
+            match self.find_token(head).filter(|it| it.access != Access::None).ok_or(refusal)? {
                 grant if grant.has_expired(now) => {
                     Err(Reply::refusal(StatusCode::UNAUTHORIZED, "the token has expired"))
                 }
                 grant => Ok(grant),
             }
         })?;
-        let grant = grant.narrowed_by(&head.headers)?;
+        let mut grant = grant.narrowed_by(&head.headers)?;
         let (method, path) = (&head.method, head.uri.path());
         let (endpoint, token) = match fetched_token(method, path, grant.tenant_id).transpose()? {
             Some((name, _)) if !grant.covers(&name) => return Err(Reply::forbidden()),
@@ -65,6 +64,7 @@ impl Node {
                 if !token.serves(&grant) {
                     return Err(Reply::forbidden());
                 }
+                grant = token.narrow(grant).ok_or_else(Reply::forbidden)?;
                 (Endpoint::Namespace(name, token.operation), Some(Box::new(token)))
             }
             None => (Endpoint::parse(method, path, grant.tenant_id)?, None),

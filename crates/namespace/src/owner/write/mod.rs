@@ -14,7 +14,9 @@
 mod bind;
 mod commit;
 mod group_commit;
+mod late_attempts;
 mod lookups;
+mod partial;
 mod queue;
 mod replacement;
 mod resolve;
