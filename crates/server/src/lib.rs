@@ -23,6 +23,7 @@ mod background;
 mod bodies;
 mod changes;
 mod console;
+mod copy_start;
 mod deferral;
 mod endpoint;
 mod examples;
@@ -44,6 +45,7 @@ mod models;
 pub mod net;
 mod node;
 mod operations;
+mod origin;
 mod packed;
 mod records;
 mod reply;
@@ -57,7 +59,7 @@ mod step;
 pub use arriving::limit_arriving_messages;
 pub use indexer::IndexerNode;
 pub use keys::{
-    Access, Directory, EarlierPrefixes, Grant, KeyError, KeySummary, Keys, Owner, Quotas, Scope,
+    Access, Directory, Grant, KeyError, KeySummary, Keys, Owner, OwnerNotes, Quotas, Scope,
     list_keys, may_begin_a_name, noted_tenants, revoke_key,
 };
 pub use limits::Limits;

@@ -211,7 +211,7 @@ impl NodeArguments {
         let records = self.audit.settings(config.name.clone());
         let cluster = ClusterConfig { grace: self.grace, sponsors, ..config };
         if self.member.keys_file.is_some() {
-            let earlier = freshet_server::EarlierPrefixes::read(&bucket).await;
+            let earlier = freshet_server::OwnerNotes::read(&bucket).await;
             let earlier = earlier.context("cannot read the tenants' earlier prefixes")?;
             earlier.apply_to(&keys);
             let following = earlier.follow(host.clone(), bucket.clone(), keys.clone());
@@ -222,6 +222,7 @@ impl NodeArguments {
         let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport, models };
         let node = Node::start(parts, settings).await?;
         node.keep_records(records);
+        self.cache_dir.iter().for_each(|it| node.spool_bodies_in(it.join("freshet-bodies")));
         host.detach(vital::finite_task("old versions", versions));
         host.detach(vital::task(
             "memory watch",
