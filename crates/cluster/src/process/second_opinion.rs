@@ -23,17 +23,6 @@ const PEERS_ASKED: usize = 3;
 const ANSWER_LIMIT: Duration = Duration::from_millis(300);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
-pub(super) struct Doubts {
-    /// How often a sponsor has said no. A process that was frozen with its clock has no other sign of that.
-    pub(super) refusals: u64,
-    /// The count of doubts when the peers were last asked, and did not deny us.
-    dispelled: u64,
-    /// When they last did, and when that was last logged.
-    denied_at: Option<Instant>,
-    reported_at: Option<Instant>,
-}
-
 fn count(state: &State) -> u64 {
     state.freshness.blind_spots() + state.doubts.refusals
 }
