@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use freshet_governor::{Scratch, hold};
 use serde::{Deserialize, Serialize};
 
-use super::json::values_at;
+use super::paths::{element_bytes, values_at};
 use crate::term::cast;
 use crate::{Attribute, AttributeId, Document, Scalar, ScalarType, Schema, Value};
 
@@ -163,8 +163,7 @@ impl Derivations<'_> {
 
 /// Roughly the memory that a row takes for a derived `value`.
 pub(super) fn resident_bytes(value: &Value) -> u64 {
-    let each = |element: &Scalar| size_of::<Scalar>() as u64 + element.logical_bytes();
-    size_of::<(AttributeId, Value)>() as u64 + value.elements().iter().map(each).sum::<u64>()
+    size_of::<(AttributeId, Value)>() as u64 + value.elements().iter().map(element_bytes).sum::<u64>()
 }
 
 /// The value that each of the attributes `ids` has where their one source has the value `source`.

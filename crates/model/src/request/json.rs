@@ -1,19 +1,13 @@
-//! Values of the type `json`: their text as it is stored, and what lies at a path in them.
+//! Values of the type `json`, and their text as it is stored.
 
 use std::fmt;
 use std::sync::Arc;
 
-use freshet_governor::{Scratch, spend};
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
-use serde_json::Value as Tree;
 
 use super::limits::{MAX_JSON_BYTES, MAX_JSON_DEPTH, MAX_MATRIX_TEXT_BYTES};
 use super::{Literal, excerpt};
-use crate::{Attribute, Error, Scalar, ScalarType, Value, refuse};
-
-/// Roughly the time that a byte takes to become part of a tree, and the most memory.
-const TREE_NANOS_PER_BYTE: u64 = 8;
-const TREE_BYTES_PER_BYTE: u64 = 100;
+use crate::{Error, ScalarType, refuse};
 
 impl Literal {
     /// Reads the well-formed `text` of an object or a nested array, for the attribute `name`. It refuses what
@@ -168,67 +162,4 @@ impl Visitor<'_> for Key {
             false => Ok(()),
         }
     }
-}
-
-/// The value of each of the `paths` in the stored `text`, which is parsed once for all of them.
-pub(crate) fn values_at<'a>(
-    text: &str,
-    paths: impl Iterator<Item = &'a Attribute>,
-) -> Vec<Option<Value>> {
-    spend(text.len() as u64 * TREE_NANOS_PER_BYTE);
-    let _tree = Scratch::of(text.len() as u64 * TREE_BYTES_PER_BYTE);
-    let tree: Tree = serde_json::from_str(text).unwrap_or_default();
-    let value_of = |path: &Attribute| {
-        let mut keys = path.as_path()?.1.split('.');
-        if !path.array {
-            return scalar(keys.try_fold(&tree, |tree, key| tree.get(key))?, path.element)
-                .map(Value::Scalar);
-        }
-        let mut elements = None;
-        gather(&tree, keys, path.element, &mut elements);
-        elements.map(|it| Value::Array(it.into()))
-    };
-    paths.map(value_of).collect()
-}
-
-/// Adds all that fits `element` at the end of `keys`, going into every array on the way. Whatever it
-/// `found` stays `None` until it meets such a value there, or an array.
-fn gather<'a>(
-    tree: &Tree,
-    mut keys: impl Iterator<Item = &'a str> + Clone,
-    element: ScalarType,
-    found: &mut Option<Vec<Scalar>>,
-) {
-    spend(TREE_NANOS_PER_BYTE);
-    if let Tree::Array(all) = tree {
-        if keys.clone().next().is_none() {
-            found.get_or_insert_default();
-        }
-        return all.iter().for_each(|inner| gather(inner, keys.clone(), element, found));
-    }
-    match keys.next().map(|key| tree.get(key)) {
-        Some(Some(inner)) => gather(inner, keys, element, found),
-        Some(None) => {}
-        None => {
-            scalar(tree, element).into_iter().for_each(|it| found.get_or_insert_default().push(it))
-        }
-    }
-}
-
-fn scalar(tree: &Tree, element: ScalarType) -> Option<Scalar> {
-    let literal = match tree {
-        Tree::Bool(value) => Literal::Bool(*value),
-        Tree::String(text) => Literal::String(text.as_str().into()),
-        // The parser gives `-0` as a float.
-        Tree::Number(number)
-            if number.as_f64().is_some_and(|it| it == 0.0 && it.is_sign_negative()) =>
-        {
-            Literal::Negative(0)
-        }
-        Tree::Number(number) => (number.as_u64().map(Literal::Unsigned))
-            .or(number.as_i64().map(Literal::Negative))
-            .or(number.as_f64().map(Literal::Float))?,
-        Tree::Null | Tree::Array(_) | Tree::Object(_) => return None,
-    };
-    literal.to_scalar(element)
 }

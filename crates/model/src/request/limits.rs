@@ -48,7 +48,7 @@ pub const MAX_LISTED_NAMES: usize = 20_000;
 
 /// The length of a string id, which has room for a file's path.
 pub const MAX_ID_BYTES: usize = 512;
-/// The text of a `json` value. To find its paths takes a tree of many times that size.
+/// The text of a `json` value. A path's array can take sixteen times that size.
 pub const MAX_JSON_BYTES: usize = 1 << 20;
 /// Its objects and arrays inside one another. Many clients' parsers stop at 64.
 pub const MAX_JSON_DEPTH: usize = 32;

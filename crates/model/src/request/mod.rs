@@ -24,6 +24,7 @@ mod naming;
 mod new_attribute;
 mod overflow;
 mod packed;
+mod paths;
 mod pattern;
 mod query;
 mod row_text;
@@ -53,7 +54,7 @@ pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
     Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery, Trim,
 };
-pub use row_text::{check_row, check_row_arrays, check_row_text};
+pub use row_text::check_row;
 pub use score::ScoreRequest;
 pub use table::{ColumnIndex, Table};
 pub use term::TermRequest;

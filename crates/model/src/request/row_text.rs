@@ -26,7 +26,7 @@ pub fn check_row(row: &Document) -> Result<(), Error> {
 }
 
 /// Checks a row against [`MAX_ROW_TEXT_BYTES`], [`MAX_ROW_WORDS`] and [`MAX_JOINS`].
-pub fn check_row_text(row: &Document) -> Result<(), Error> {
+fn check_row_text(row: &Document) -> Result<(), Error> {
     let bytes: usize = row.attributes.iter().flat_map(|(_, it)| it.texts()).map(str::len).sum();
     // Other options only drop words, or make them alike.
     let tokenizers = [Tokenizer::WordV4, Tokenizer::Legal, Tokenizer::Whitespace];
@@ -44,7 +44,7 @@ pub fn check_row_text(row: &Document) -> Result<(), Error> {
 }
 
 /// Checks a row against [`MAX_ARRAY_ELEMENTS`], which patches with `$add` could pass little by little.
-pub fn check_row_arrays(row: &Document) -> Result<(), Error> {
+fn check_row_arrays(row: &Document) -> Result<(), Error> {
     if row.attributes.iter().any(|(_, value)| value.elements().len() > MAX_ARRAY_ELEMENTS) {
         return Err(Error::TooLarge(format!(
             "an array may have at most {MAX_ARRAY_ELEMENTS} elements"

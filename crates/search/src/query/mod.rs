@@ -66,7 +66,7 @@ const TESTED_VALUE_NANOS: u64 = 5_000;
 const WALKED_ROW_NANOS: u64 = 4;
 const TAIL_ROW_NANOS: u64 = 15;
 /// While the tail lags, any query may have to parse its rows.
-const LAGGING_BYTE_NANOS: u64 = 8;
+const LAGGING_BYTE_NANOS: u64 = 4;
 const FILTERED_ROWS_PER_NANO: u64 = 32;
 /// For work whose cost shows only as it goes, and which should never run on an async thread.
 const UNFORESEEN_NANOS: u64 = 3_000_000;

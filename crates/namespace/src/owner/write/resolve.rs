@@ -7,7 +7,7 @@ use std::time::Duration;
 use freshet_format::{ReadError, Reader};
 use freshet_governor::{Governor, Pool, Reservation, Scratch, Tenant, hold, spend, within};
 use freshet_host::{Lane, Share};
-use freshet_model::request::{check_row_arrays, check_row_text};
+use freshet_model::request::check_row;
 use freshet_model::{
     Affected, Batch, Condition, Derivations, Document, Error, Filter, Guard, Id, Patch, ScalarType,
     Selection, WriteOutcome, too_close_to_tell,
@@ -456,8 +456,8 @@ impl Resolver<'_> {
             )));
         }
         // Patches can make a row larger than any one request was, so it is the result that is checked.
-        document.iter().try_for_each(check_row_arrays).map_err(Unresolved::Refused)?;
-        document.iter().try_for_each(check_row_text).map_err(Unresolved::Refused)?;
+        let patched = document.as_ref().filter(|_| matches!(kind, Kind::Patch));
+        patched.map_or(Ok(()), check_row).map_err(Unresolved::Refused)?;
         let affected = match kind {
             Kind::Upsert => &mut self.outcome.upserted,
             Kind::Patch => &mut self.outcome.patched,
