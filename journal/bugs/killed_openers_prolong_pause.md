@@ -1,10 +1,10 @@
 # Killing only the nodes that are opening a namespace suspends it for over a minute
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** lost service
 - **Workaround:** Stop restarting its nodes, and wait for as long as its error says.
 - **Found by:** the fixer of [unrecorded_opening_sets_aside](unrecorded_opening_sets_aside.md), in a staged simulation
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Test:** `a_namespace_is_served_a_minute_after_only_those_who_were_loading_it_kept_being_killed` in `testing/simulation/tests/scenarios/containment.rs`, which is expected to fail
 - **Left:** If the bucket stalls a namespace's opening for over five minutes, and every node that tries is killed meanwhile, the namespace may stay suspended afterwards for up to as long as that lasted. Wait for as long as its error says.
 
 ## How it showed

@@ -1,9 +1,9 @@
 # A query that is still advancing is held for longer than the 10 s that reads were promised
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** broken promise
 - **Workaround:** Set a timeout in the client.
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Test:** `a_query_that_advances_is_held_no_longer_than_any_other_read` in `testing/simulation/tests/scenarios/long_queries.rs`, which is expected to fail
 - **Left:** A query that keeps reading is held for up to five minutes past its 12 s, and may still end in a 503. One whose owner or reads fall silent before the deadline gets its 503 on time.
 
 ## How it showed

@@ -1,9 +1,9 @@
 # After indexers have kept dying every few minutes, a long job may wait for minutes
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** lost service
 - **Workaround:** Wait.
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Test:** `a_long_job_is_tried_within_a_minute_once_indexers_stop_dying_every_few_minutes` in `crates/namespace/src/owner/index/losses/tests.rs`, which is expected to fail
 - **Left:** If indexers keep dying of something else after living for 45 s or more, and none lives to finish some job, that job can stay paused for up to about twice the longest of those lives once the deaths have ended. Nothing is lost.
 
 ## How it showed

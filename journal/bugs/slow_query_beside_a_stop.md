@@ -1,9 +1,9 @@
 # A long query got a 503 when a merge took its segments, or its node stopped
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Workaround:** Raise `--purge-within` or `--grace`.
-- **Test:** `a_query_keeps_its_segments_for_a_tenth_of_the_time_to_purge`, `a_long_query_keeps_its_segments_and_a_purge_is_done_only_after_it`, `a_query_that_would_put_a_purge_off_loses_its_segments_and_begins_again`, `a_long_query_is_answered_though_its_owner_stops_and_the_successor_replaces_its_segments` and `a_query_that_a_stopping_node_cannot_wait_for_begins_again_on_another` in `testing/simulation/tests/scenarios/long_queries.rs`
+- **Test:** `a_query_keeps_its_segments_for_a_tenth_of_the_time_to_purge`, `a_long_query_keeps_its_segments_and_a_purge_is_done_only_after_it`, `a_query_that_would_put_a_purge_off_loses_its_segments_and_begins_again`, `a_long_query_is_answered_though_its_owner_stops_and_the_successor_replaces_its_segments` and `a_query_that_a_stopping_node_cannot_wait_for_begins_again_on_another` in `testing/simulation/tests/scenarios/long_queries.rs`. There too, `a_long_query_is_answered_though_a_purge_takes_its_segments_in_every_attempt` is expected to fail
 - **Left:** A query gets a 503 if its segments are collected in each of four attempts. On the owner, each must outlast `--grace` and a tenth of `--purge-within`, which no query can if that is an hour or more. Then it takes four changes of owner.
 
 ## How it showed

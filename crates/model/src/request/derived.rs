@@ -163,7 +163,8 @@ impl Derivations<'_> {
 
 /// Roughly the memory that a row takes for a derived `value`.
 pub(super) fn resident_bytes(value: &Value) -> u64 {
-    size_of::<(AttributeId, Value)>() as u64 + value.elements().iter().map(element_bytes).sum::<u64>()
+    size_of::<(AttributeId, Value)>() as u64
+        + value.elements().iter().map(element_bytes).sum::<u64>()
 }
 
 /// The value that each of the attributes `ids` has where their one source has the value `source`.

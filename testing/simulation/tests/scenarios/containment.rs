@@ -241,6 +241,18 @@ fn owners_that_load_a_namespace_but_cannot_swap_its_head_do_not_set_it_aside() {
 }
 
 #[test]
+#[should_panic(expected = "known bug killed_openers_prolong_pause")]
+fn a_namespace_is_served_a_minute_after_only_those_who_were_loading_it_kept_being_killed() {
+    tell(with_quick_bucket, async |client| {
+        create(client).await;
+        client.await_index(NAME).await;
+        let reads = [0, 1, 2].map(|node| client.fleet.world.hold_downloads(node));
+        let is_served = is_served_after_its_owners_kept_dying(client, reads).await;
+        assert!(is_served, "known bug killed_openers_prolong_pause");
+    });
+}
+
+#[test]
 fn indexing_resumes_soon_after_an_indexer_has_long_kept_losing_the_bucket() {
     tell(
         |_| {},

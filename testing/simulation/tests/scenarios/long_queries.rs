@@ -158,6 +158,16 @@ fn a_query_whose_owner_falls_silent_just_before_the_deadline_gets_its_503_on_tim
     });
 }
 
+#[test]
+#[should_panic(expected = "known bug long_queries_are_held")]
+fn a_query_that_advances_is_held_no_longer_than_any_other_read() {
+    let (_, took) = Stage::tell(async |stage| {
+        stage.slow_down().await;
+        stage.ask(stage.owner).await
+    });
+    assert!(took < ON_TIME, "known bug long_queries_are_held");
+}
+
 fn without_grace(plan: &mut Plan) {
     plan.settings.grace = ms(0);
 }
@@ -261,6 +271,31 @@ fn long_queries_that_overlap_for_ever_keep_no_deleted_namespace_past_its_deadlin
             biased;
             () = delete => {}
             _ = join_all((0..4).map(ask)) => {}
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug slow_query_beside_a_stop")]
+fn a_long_query_is_answered_though_a_purge_takes_its_segments_in_every_attempt() {
+    Stage::tell_with(with_prompt_purges, async |stage| {
+        let Stage { world, client, .. } = stage;
+        let rewrite = async {
+            loop {
+                // By then the query has begun, or begun again.
+                sleep(ms(9_000)).await;
+                let segments = world.storage.named_segments(NAME);
+                client.perform(NAME, upsert(client, BALLAST_ID..BALLAST_ID + 28, 0)).await;
+                client.manage("POST", format!("/v1/namespaces/{NAME}/purge"), Value::Null).await;
+                world.wait_for(ms(60_000), || !stage.holds_any(&segments)).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            (is_answered, took) = stage.ask_slowly(ms(4_000)) => {
+                assert!(is_answered, "known bug slow_query_beside_a_stop: refused after {took:?}");
+            }
+            never = rewrite => never,
         }
     });
 }

@@ -6,6 +6,7 @@
 mod generated;
 mod lasting;
 mod multiplied;
+mod newer_types;
 mod ordinary;
 mod peers;
 mod site;

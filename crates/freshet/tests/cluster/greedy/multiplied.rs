@@ -30,7 +30,7 @@ async fn assert_found_by_path(site: &Site, id: usize) {
 }
 
 /// One step of a bulk load, with the rest of its body.
-async fn step(site: &Site, load: Value, rest: &str) -> Value {
+pub async fn step(site: &Site, load: Value, rest: &str) -> Value {
     let comma = if rest.is_empty() { "" } else { "," };
     must(site, &format!(r#"{{"load":{load}{comma}{rest}}}"#)).await["load"].take()
 }
@@ -39,7 +39,7 @@ async fn stage(site: &Site, id: &Value, part: usize, rest: &str) {
     step(site, json!({"step": "stage", "id": id, "start": part, "end": part + 1}), rest).await;
 }
 
-async fn commit(site: &Site, id: &Value, end: usize) {
+pub async fn commit(site: &Site, id: &Value, end: usize) {
     while step(site, json!({"step": "finish", "id": id, "end": end}), "").await["ready"] != true {
         pause(100).await;
     }

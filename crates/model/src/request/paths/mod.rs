@@ -24,8 +24,11 @@ pub(super) fn values_at<'a>(
     paths: impl Iterator<Item = &'a Attribute>,
 ) -> Vec<Option<Value>> {
     spend(text.len() as u64 * BYTE_NANOS);
-    let seek = |(place, path): (usize, &'a Attribute)| {
-        Sought { place, path, keys: path.as_path().map_or("", |(_, keys)| keys), found: None }
+    let seek = |(place, path): (usize, &'a Attribute)| Sought {
+        place,
+        path,
+        keys: path.as_path().map_or("", |(_, keys)| keys),
+        found: None,
     };
     let mut all = Vec::from_iter(paths.enumerate().map(seek));
     all.sort_unstable_by(|left, right| left.keys.split('.').cmp(right.keys.split('.')));
@@ -68,7 +71,11 @@ impl Sought<'_> {
 
     fn into_value(self) -> Option<Value> {
         let mut found = self.found?;
-        if self.path.array { Some(Value::Array(found.into())) } else { found.pop().map(Value::Scalar) }
+        if self.path.array {
+            Some(Value::Array(found.into()))
+        } else {
+            found.pop().map(Value::Scalar)
+        }
     }
 }
 
@@ -146,19 +153,28 @@ impl<'de> Visitor<'de> for Walk<'_, '_> {
         for sought in ending.filter(|it| it.path.array) {
             sought.found.get_or_insert_default();
         }
-        while elements.next_element_seed(Walk { sought, offset, is_in_array: true, memory })?.is_some() {}
+        while elements
+            .next_element_seed(Walk { sought, offset, is_in_array: true, memory })?
+            .is_some()
+        {}
         Ok(())
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
         let Self { sought, offset, is_in_array, memory } = self;
         spend(sought.len() as u64 * PATH_NANOS);
-        let before: SmallVec<[_; 8]> = sought.iter().map(|it| it.found.as_ref().map(Vec::len)).collect();
+        let before: SmallVec<[_; 8]> =
+            sought.iter().map(|it| it.found.as_ref().map(Vec::len)).collect();
         while let Some((range, length)) = members.next_key_seed(Key { sought, offset })? {
             let sought = &mut sought[range.clone()];
             // Of two members with one key, the last counts.
             sought.iter_mut().zip(&before[range]).for_each(|(it, elements)| it.rewind(*elements));
-            members.next_value_seed(Walk { sought, offset: offset + length + 1, is_in_array, memory })?;
+            members.next_value_seed(Walk {
+                sought,
+                offset: offset + length + 1,
+                is_in_array,
+                memory,
+            })?;
         }
         Ok(())
     }

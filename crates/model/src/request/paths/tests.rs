@@ -15,7 +15,8 @@ fn path(keys: &str, element: ScalarType, array: bool) -> Attribute {
 fn value_in(tree: &Tree, path: &Attribute) -> Option<Value> {
     let mut keys = path.as_path()?.1.split('.');
     if !path.array {
-        return scalar(keys.try_fold(tree, |tree, key| tree.get(key))?, path.element).map(Value::Scalar);
+        return scalar(keys.try_fold(tree, |tree, key| tree.get(key))?, path.element)
+            .map(Value::Scalar);
     }
     let mut elements = None;
     gather(tree, keys, path.element, &mut elements);
@@ -66,7 +67,18 @@ fn scalar(tree: &Tree, element: ScalarType) -> Option<Scalar> {
 /// It has keys that repeat, that begin alike, and that have dots or escapes.
 fn random_text(draw: &mut impl FnMut(usize) -> usize, depth: usize) -> String {
     let keys = ["a", "a", "b", "a-", "ab", "a.b", "", "\\u0061", "é"];
-    let leaves = ["1", "-2", "-0", "0.5", "1e3", "18446744073709551615", "true", "null", r#""x""#, r#""\\n""#];
+    let leaves = [
+        "1",
+        "-2",
+        "-0",
+        "0.5",
+        "1e3",
+        "18446744073709551615",
+        "true",
+        "null",
+        r#""x""#,
+        r#""\\n""#,
+    ];
     let (kind, count) = (if depth == 0 { 0 } else { draw(4) }, draw(5));
     let mut member = |_| match kind {
         1 => random_text(draw, depth - 1),
@@ -87,7 +99,13 @@ fn paths_have_the_values_that_a_tree_of_the_text_gives() {
         BuildHasherDefault::<DefaultHasher>::default().hash_one(draws) as usize % among
     };
     let keys = ["b.a", "a", "a.b", "a-", "a.a", "ab", "a.a.a", "b", "é", "a-.b"];
-    let types = [ScalarType::Int, ScalarType::Uint, ScalarType::Float, ScalarType::String, ScalarType::Bool];
+    let types = [
+        ScalarType::Int,
+        ScalarType::Uint,
+        ScalarType::Float,
+        ScalarType::String,
+        ScalarType::Bool,
+    ];
     let mut found = 0;
     for _ in 0..20_000 {
         let paths = keys.map(|keys| path(keys, types[draw(types.len())], draw(2) == 0));
@@ -103,7 +121,11 @@ fn paths_have_the_values_that_a_tree_of_the_text_gives() {
 #[test]
 fn reading_a_path_takes_memory_only_for_what_is_found() {
     let text = format!(r#"{{"marks":[{}{{"a":0}}],"page":7}}"#, r#"{"a":0},"#.repeat(100_000));
-    let read = |path| freshet_governor::within(Duration::from_secs(9), 1 << 10, || values_at(&text, [&path].into_iter()));
+    let read = |path| {
+        freshet_governor::within(Duration::from_secs(9), 1 << 10, || {
+            values_at(&text, [&path].into_iter())
+        })
+    };
     let page = Value::Scalar(Scalar::Int(7));
     assert_eq!(read(path("page", ScalarType::Int, false)), Some(vec![Some(page)]));
     assert_eq!(read(path("marks.a", ScalarType::Int, true)), None);

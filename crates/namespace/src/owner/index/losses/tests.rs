@@ -145,6 +145,13 @@ fn a_job_is_tried_within_a_minute_once_indexers_stop_dying_of_something_else() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known bug slow_crash_loop_pauses_jobs")]
+fn a_long_job_is_tried_within_a_minute_once_indexers_stop_dying_every_few_minutes() {
+    let wait = longest_wait_after(4..=600);
+    assert!(wait <= 60, "known bug slow_crash_loop_pauses_jobs: {wait} s");
+}
+
 /// The seconds between the last two of twenty tries, each of which is lost at once. `number` is that of
 /// the only indexer, given the second and the tries so far. From the nineteenth try on, only tries kill.
 fn last_pause(number: impl Fn(u64, u64) -> u64) -> u64 {
