@@ -7,7 +7,7 @@ use super::*;
 use crate::{ScalarType, Source, ValueType};
 
 fn path(keys: &str, element: ScalarType, array: bool) -> Attribute {
-    let plain = Attribute::new(&format!("m.{keys}"), ValueType { element, array });
+    let plain = Attribute::new(format!("m.{keys}"), ValueType { element, array });
     Attribute { source: Some(Source::Path("m".into())), ..plain }
 }
 
