@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
 mod absences;
+mod across;
 mod background_copies;
 mod backup_purges;
 mod backup_races;
@@ -24,11 +25,13 @@ mod damage;
 mod deadly_requests;
 mod deferrals;
 mod digests;
+mod dotted_names;
 mod erasure;
 mod failing_versions;
 mod fencing;
 mod first_requests;
 mod followers;
+mod following;
 mod health;
 mod held_bodies;
 mod hot_sets;
@@ -55,6 +58,7 @@ mod other_stores;
 mod outages;
 mod overloads;
 mod pages;
+mod partial_writes;
 mod parts;
 mod past;
 mod pools;
@@ -80,6 +84,7 @@ mod throttled_store;
 mod traps;
 mod undeletion;
 mod undo;
+mod unions;
 mod whats_new;
 
 use std::time::Duration;
