@@ -16,6 +16,7 @@ Only a write that reads rows was bound under a meter, since the parser had charg
 ## Fix
 
 [Every binding](../../crates/namespace/src/owner/write/bind.rs) runs under a meter, that of a load's part too. [Completing a row](../../crates/model/src/request/derived.rs) holds what it adds, and so does giving a patch its paths. Rows share a model's vector.
+Sparse vectors and multi-vectors are held as they are packed, and the parser no longer guesses at them.
 
 The first plan was to hold in `gather`, where the elements are made. But a query that reads a million lagging rows passes through there too, and keeps none. So the values are held by whoever keeps them, and one row's count only while it is read.
 

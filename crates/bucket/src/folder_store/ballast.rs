@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-use super::SYNCED_MODE;
+use super::files::SYNCED_MODE;
 use super::room::{Room, SMALL_OBJECT_BYTES};
 
 /// In the root. No key has a name that starts with a dot and has no checksum.

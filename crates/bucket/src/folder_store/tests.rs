@@ -1,8 +1,8 @@
+use std::fs::File;
+
+use super::files::SYNCED;
 use super::*;
 use crate::MemoryStore;
-
-pub(super) static SYNCED: parking_lot::Mutex<BTreeSet<PathBuf>> =
-    parking_lot::Mutex::new(BTreeSet::new());
 
 #[tokio::test]
 async fn every_folder_in_which_a_name_is_made_or_removed_is_synced() {

@@ -16,8 +16,8 @@ use std::time::Duration;
 use md5::{Digest, Md5};
 use tempfile::NamedTempFile;
 
+use super::files::unless_absent;
 use super::layout::Layout;
-use super::unless_absent;
 use crate::Precondition;
 
 /// A lock is held only for a moment, unless its holder is paused.

@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
+use super::files::{PARTIAL_SUFFIX, UNSYNCED_MODE, read};
 use super::room::SMALL_OBJECT_BYTES;
-use super::{PARTIAL_SUFFIX, UNSYNCED_MODE, read};
 use crate::{Object, Tag};
 
 /// Whoever stores a second copy has just stored or read the first, among no more than a whole log.

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use freshet_governor::spend;
+use freshet_governor::{hold, spend};
 use half::f16;
 use serde::de::{self, Deserializer, MapAccess, Visitor};
 
@@ -94,19 +94,6 @@ impl<'de> Visitor<'de> for Entries {
     }
 }
 
-/// The memory that `literal` would take beside its text, if the schema makes it a packed value. Only the parser charges.
-pub(super) fn packed_bytes(literal: &Literal) -> u64 {
-    match literal {
-        Literal::Json(text) if text.starts_with("[[") => 2 * text.len() as u64,
-        Literal::Json(text) => {
-            let is_weight = |it: &&[u8]| matches!(it, [b'"', b':', b'0'..=b'9' | b'-']);
-            let entries = text.as_bytes().windows(3).filter(is_weight).take(MAX_SPARSE_ENTRIES);
-            entries.count() as u64 * ENTRY_BYTES
-        }
-        _ => 0,
-    }
-}
-
 /// `literal` as a value of the attribute `name`. `None` if it is of another shape altogether.
 pub(super) fn to_packed(
     literal: &Literal,
@@ -115,7 +102,10 @@ pub(super) fn to_packed(
 ) -> Result<Option<Value>, Error> {
     let Literal::Json(text) = literal else { return Ok(None) };
     let Packing::Multi(stored) = packing else {
-        let entry = |(key, weight): &(String, f64)| sparse_entry(key, f16::from_f64(*weight));
+        let entry = |(key, weight): &(String, f64)| {
+            hold(ENTRY_BYTES + key.len() as u64);
+            sparse_entry(key, f16::from_f64(*weight))
+        };
         return Ok(Some(Value::Array(Weights::parse(name, text)?.0.iter().map(entry).collect())));
     };
     // The text has no white space, and whatever is not a number between these is refused.
@@ -132,6 +122,7 @@ pub(super) fn to_packed(
             refuse!("the vectors of one row's `{name}` may take at most {MAX_BYTES_VALUE} bytes");
         }
     }
+    hold(bytes.len() as u64);
     Ok(Some(Value::Scalar(Scalar::Bytes(bytes.into()))))
 }
 

@@ -12,7 +12,6 @@ use super::limits::{
     MAX_ATTRIBUTES, MAX_ID_BYTES, MAX_NORMALIZED_GROWTH_BYTES, MAX_VECTORS, MAX_WRITE_ROWS,
     MAX_WRITE_VALUES,
 };
-use super::packed::packed_bytes;
 use super::vector::{vector_from_base64, vector_from_numbers};
 use super::{Literal, check_attribute_name, unsupported};
 use crate::text::grows_by_more_than;
@@ -128,7 +127,7 @@ impl Table {
         check_value_count(self.values)?;
         let number_bytes = (numbers * size_of::<Scalar>()) as u64;
         let logical_bytes = value.logical_bytes();
-        count(logical_bytes, values as u64 * VALUE_BYTES + number_bytes + packed_bytes(&value));
+        count(logical_bytes, values as u64 * VALUE_BYTES + number_bytes);
         self.logical_bytes += logical_bytes;
         column.cells.push((row, value));
         Ok(())

@@ -62,7 +62,12 @@ async fn endure(declared: Value, value: &str, queries: &[Value]) {
 async fn no_sparse_vectors_are_deadly() {
     let weights = object(|key| format!(r#""{key:x}":1"#), 4096);
     let query = json!({"top_k": 10_000, "rank_by": ["it", "SparseKNN", {"0": 1, "1": 1}]});
-    endure(json!({"type": "{}f16", "sparse_knn": true}), &weights, &[query]).await;
+    endure(
+        json!({"type": "{}f16", "sparse_knn": {"distance_metric": "dot_product"}}),
+        &weights,
+        &[query],
+    )
+    .await;
 }
 
 #[tokio::test]
