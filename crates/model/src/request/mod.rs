@@ -29,6 +29,7 @@ mod nesting;
 mod new_attribute;
 mod overflow;
 mod packed;
+mod paths;
 mod pattern;
 mod query;
 mod row_text;
