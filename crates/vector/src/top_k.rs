@@ -209,7 +209,9 @@ impl TopK {
             Metric::EuclideanSquared => floats::wide_squared_distance(&self.query.0, vector),
             Metric::Cosine => {
                 let (dot, square) = floats::wide_dot_and_square(&self.query.0, vector);
-                (1.0 - dot * (self.query_scale * inverse_length(square))).clamp(0.0, 2.0)
+                let distance = 1.0 - dot * (self.query_scale * inverse_length(square));
+                let is_equal = distance < ROUNDING && *self.query.0 == *vector;
+                if is_equal { 0.0 } else { distance.clamp(0.0, 2.0) }
             }
         };
         Measure::of_distance(distance).to_f64()

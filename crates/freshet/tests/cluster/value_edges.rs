@@ -190,3 +190,21 @@ async fn a_later_page_may_have_as_many_patterns_as_the_first_and_is_explained_on
     let plan = reply.unwrap().ok().unwrap()["plan_text"].to_string();
     assert_eq!(plan.matches("from offset").count(), 1, "{plan}");
 }
+
+#[tokio::test]
+async fn an_equal_vector_has_a_cosine_distance_of_exactly_zero() {
+    let cluster = Cluster::start(1, &[]).await;
+    let vector = |id: u32| Vec::from_iter((1..8).map(|it| (f64::from(id * it) + 0.5).sin() as f32));
+    let rows = (0..40).map(|id| json!({"id": id, "vector": vector(id), "many": [vector(id)]}));
+    let schema = json!({"many": {"type": "[][7]f32", "ann": {"late_interaction": true}}});
+    let body = json!({"upsert_rows": Vec::from_iter(rows), "schema": schema, "distance_metric": "cosine_distance"});
+    assert_eq!(write(&cluster, "m", body).await, 200);
+    for id in 0..40 {
+        for rank_by in [json!(["vector", "ANN", vector(id)]), json!(["many", "ANN", [vector(id)]])]
+        {
+            let query = json!({"rank_by": rank_by, "max_dist": 0, "top_k": 2});
+            let found = cluster.client(0).query("m", &query).await.unwrap().ok().unwrap();
+            assert_eq!(found["rows"], json!([{"id": id, "$dist": 0.0}]), "{rank_by}");
+        }
+    }
+}

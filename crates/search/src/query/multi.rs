@@ -104,13 +104,20 @@ impl Best {
             let pairs = least.iter_mut().zip(&self.vectors);
             if self.stored.metric == Metric::Cosine {
                 normalize(own);
-                pairs.for_each(|(least, it)| *least = least.min(1.0 - f64::from(dot(it, own))));
+                pairs.for_each(|(least, it)| *least = least.min(cosine_distance(it, own)));
             } else {
                 pairs.for_each(|(least, it)| *least = least.min(wide_squared_distance(it, own)));
             }
         });
         least.into_iter().map(|it| it.max(0.0)).sum()
     }
+}
+
+/// Of [normalized](normalize) vectors. Equal ones have exactly 0, though their product is rounded.
+fn cosine_distance(left: &[f32], right: &[f32]) -> f64 {
+    const ROUNDING: f64 = 1e-3;
+    let distance = 1.0 - f64::from(dot(left, right));
+    if distance < ROUNDING && left == right { 0.0 } else { distance }
 }
 
 /// A zero vector stays one, and so has the cosine 0 with any other.
