@@ -213,7 +213,10 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
         query.into_subquery(common)
     };
     let mut queries: Vec<Subquery> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
-    queries.iter_mut().for_each(|query| query.is_page |= is_page);
+    for query in &mut queries {
+        query.is_page |= is_page;
+        query.is_in_later_fusion = matches!(fusing, Some((_, Some(1..), _)));
+    }
     let fusion = fusing.map(|(raw, offset, limit)| Fusion::parse(raw, &mut queries, offset, limit));
     Ok((
         QueryRequest(queries).with_probes(),
@@ -351,6 +354,8 @@ impl QueryBody<'_> {
             recall_target,
             cluster_share,
             is_page,
+            is_in_later_fusion: false,
+            reads_stamps: false,
             output,
             is_fused: false,
             is_probe: false,

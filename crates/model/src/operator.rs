@@ -10,7 +10,7 @@ use serde::Deserialize;
 use crate::{Field, Filter, Scalar};
 
 /// A comparison between a field and an operand.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
 #[allow(missing_docs, reason = "named as in the API")]
 pub enum Operator {
     Eq,

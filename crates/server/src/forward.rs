@@ -231,6 +231,8 @@ pub(crate) enum Message {
     Offer(Offer),
     /// As `Answered`, for several. It needs `format-8`.
     AllAnswered(Vec<BodyId>),
+    /// Answered with the [first pages](crate::first_pages) that these may follow. It needs `format-9` on every member.
+    FirstPages(Vec<freshet_model::request::PageKey>),
     /// Answered with the copies in the background that the node knows of.
     Operations(WantedCopies),
     /// Answered with the vector to use in its place. It needs `format-9` on every member.

@@ -29,6 +29,7 @@ mod examples;
 mod facts;
 mod fanout;
 mod filtered;
+mod first_pages;
 mod forward;
 mod gzip;
 mod handler;

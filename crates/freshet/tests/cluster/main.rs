@@ -48,6 +48,7 @@ mod monitoring;
 mod neighbours;
 mod older_bucket;
 mod other_stores;
+mod pages;
 mod probes;
 mod proxy;
 mod rare_names;

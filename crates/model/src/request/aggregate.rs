@@ -102,7 +102,7 @@ impl AggregateRequest {
 }
 
 /// `limit.per`
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct PerGroup {
     /// The attributes whose values make a group.
     pub attributes: Vec<String>,

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A filter or a condition, not yet bound. Its depth and size are within the limits.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum Expression {
     /// `["And", [...]]`
     And(Vec<Expression>),
@@ -32,7 +32,7 @@ pub enum Expression {
 }
 
 /// The right-hand side of a comparison.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum Operand {
     /// A value.
     Literal(Literal),
@@ -43,7 +43,7 @@ pub enum Operand {
 }
 
 /// A [`Select`] that names its attributes.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct SelectRequest {
     /// The id or an attribute.
     pub name: String,

@@ -4,6 +4,7 @@
 //! keeps its digits, since rounding to `f64` first and to `f32` after can miss the nearest `f32`.
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use base64::Engine;
@@ -209,6 +210,24 @@ impl Literal {
             Self::List(elements) => elements.iter().map(Self::logical_bytes).sum(),
             Self::Edit(arrays) => arrays.iter().map(Self::logical_bytes).sum(),
             Self::Vector(vector) => size_of_val(&*vector.0) as u64,
+        }
+    }
+}
+
+impl Hash for Literal {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        std::mem::discriminant(self).hash(state);
+        match self {
+            Self::Null | Self::Vector(_) => {}
+            Self::Bool(value) => value.hash(state),
+            Self::Unsigned(number) => number.hash(state),
+            Self::Negative(number) => number.hash(state),
+            // Adding zero turns -0 into +0, which it equals.
+            Self::Float(number) => (number + 0.0).to_bits().hash(state),
+            Self::Huge(text) | Self::Decimal(text) | Self::Numbers(text) => text.hash(state),
+            Self::String(text) | Self::Json(text) => text.hash(state),
+            Self::List(elements) => elements.hash(state),
+            Self::Edit(arrays) => arrays.hash(state),
         }
     }
 }

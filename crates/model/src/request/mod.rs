@@ -29,7 +29,9 @@ mod nesting;
 mod new_attribute;
 mod overflow;
 mod packed;
+mod paging;
 mod pattern;
+mod precision;
 mod query;
 mod row_text;
 mod schema_change;
@@ -57,6 +59,7 @@ pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use load::{LoadId, LoadPart, LoadRefusal, LoadStatus, LoadStep, LoadTerms};
 pub use naming::{NamespaceKeys, put_namespace};
 pub use packed::Weights;
+pub use paging::{FirstPage, PageKey, Reordering};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
     Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery, Trim,

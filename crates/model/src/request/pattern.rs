@@ -9,7 +9,7 @@ use crate::text::{Fuzzy, Pattern};
 use crate::{Error, Field, Filter, Scalar, ScalarType, ValueTest};
 
 /// A pattern, not yet compiled.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct PatternRequest {
     /// The operand.
     pub text: String,
@@ -18,7 +18,7 @@ pub struct PatternRequest {
 }
 
 /// A pattern filter's operator, with its options.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub enum PatternKind {
     /// `Glob`
     Glob,

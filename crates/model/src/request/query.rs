@@ -36,6 +36,10 @@ pub struct Subquery {
     pub cluster_share: Option<ClusterShare>,
     /// Whether it, or its fusion, has `after` or `offset`, even null or 0.
     pub is_page: bool,
+    /// Whether its fusion has an `offset` above 0.
+    pub is_in_later_fusion: bool,
+    /// Whether its rows are to come with their `$written_at`, for a [`Reordering`](super::Reordering).
+    pub reads_stamps: bool,
     /// What to return.
     pub output: OutputRequest,
     /// Whether its rows go into a fusion, which keeps their ranks but not their scores.
@@ -234,6 +238,9 @@ impl Subquery {
                     cursor.bind(&mut ranking, schema)?;
                 }
                 let mut projection = attributes.bind(schema)?;
+                if self.reads_stamps {
+                    projection.widen([Field::Attribute(crate::AttributeId::WRITTEN_AT)]);
+                }
                 for (name, request) in computed {
                     if !matches!(request, ComputeRequest::Group(_) | ComputeRequest::Point(_)) {
                         super::check_attribute_name(name)?;

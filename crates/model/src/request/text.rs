@@ -13,7 +13,7 @@ use crate::text::{Analysis, Ends, Fragmenting, QueryText, TextOptions, TokenRule
 use crate::{AttributeId, Bm25, Error, Field, Filter, Score, ValueTest, refuse};
 
 /// The operand of a keyword query or a token filter.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Keywords {
     /// A string, or a list of tokens if the attribute is given as tokens.
     pub text: Literal,
@@ -22,7 +22,7 @@ pub struct Keywords {
 }
 
 /// A token filter's operator with its operand.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum TokenRequest {
     /// `ContainsAnyToken`
     Any(Keywords),
@@ -42,7 +42,7 @@ pub enum TokenRequest {
 }
 
 /// One thing that `ContainsNear` looks for.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum NearPhrase {
     /// Like the operand of a sequence.
     Words(Literal),
@@ -51,7 +51,7 @@ pub enum NearPhrase {
 }
 
 /// How near to each other phrases must be.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub enum Reach {
     /// With at most this many other words among them.
     Within(u64),

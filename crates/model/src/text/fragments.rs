@@ -19,7 +19,7 @@ const PARAGRAPH_SEPARATOR: char = '\u{2029}';
 const CLOSING_BRACKETS: [char; 2] = [')', ']'];
 
 /// What a text is divided into.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fragmenting {
     /// Each word is a fragment, with any that may be one word with it.

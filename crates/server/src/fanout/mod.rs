@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_api::{self as api, ListRequest, QueryAcross, Selection};
+use freshet_cluster::Role;
 use freshet_governor::Pool;
 use freshet_host::{Lane, Share};
 use freshet_model::request::limits::MAX_QUERIED_NAMESPACES;
@@ -25,6 +26,7 @@ use http::StatusCode;
 
 use self::run::{Plan, Run, Setback};
 use crate::facts::{Facts, IdLabels};
+use crate::first_pages::Fitted;
 use crate::forward::Request;
 use crate::handler::compress;
 use crate::keys::Grant;
@@ -92,9 +94,21 @@ async fn answer(
     }
 
     let is_by_prefix = matches!(namespaces, Selection::Prefix(_));
+    let (asked, mut fitted) = (Arc::new(request), None);
+    if Fitted::concerns(&asked) {
+        // Any node may have coordinated the first page.
+        let nodes = owner
+            .cluster
+            .view()
+            .ranked(&template.name, Role::Node)
+            .iter()
+            .map(|it| it.incarnation)
+            .collect();
+        fitted = Box::pin(Fitted::new(owner, &names, &asked, nodes)).await;
+    }
     let plan = Plan {
         template,
-        request: Arc::new(request),
+        request: fitted.as_ref().map_or_else(|| asked.clone(), |it| Arc::new(it.request.clone())),
         namespace_keys,
         shown_names: names.iter().map(|name| grant.show(name)).collect(),
         names,
@@ -135,8 +149,10 @@ async fn answer(
         }
         (None, _) => merging::outcome_of_nothing(&plan.request),
     };
-    plan.request.finish(&mut outcome.answers)?;
-    if let Some(collapsing) = Collapsing::of(&plan.request) {
+    fitted.into_iter().for_each(|it| it.apply(&asked, &mut outcome));
+    owner.first_pages.note(&plan.names, &asked, &outcome, began);
+    asked.finish(&mut outcome.answers)?;
+    if let Some(collapsing) = Collapsing::of(&asked) {
         let (memory, clock) = (memory.clone(), host.stopwatch());
         let collapse = move || memory.cover(|| collapsing.apply(outcome, clock));
         outcome = host.compute(Lane::Query, collapse).await.map_err(Error::from)?;

@@ -29,6 +29,7 @@ use crate::admission::{Admission, too_many_queries};
 use crate::bodies::Bodies;
 use crate::endpoint::Operation;
 use crate::facts::{Facts, IdLabels};
+use crate::first_pages::{FirstPages, Fitted};
 use crate::forward::{Attempt, Outcome, Request};
 use crate::handler::running::Running;
 use crate::keys::Access;
@@ -56,6 +57,7 @@ pub(crate) struct Owner {
     pub(crate) running: Running,
     pub(crate) parts: held::HeldParts,
     pub(crate) bodies: Bodies,
+    pub(crate) first_pages: FirstPages,
     pub(crate) new_pins: pins::NewPins,
 }
 
@@ -237,11 +239,20 @@ impl Owner {
         options: &api::ReplyOptions,
         account: &Arc<Account>,
     ) -> Result<Reply, Failure> {
+        let mut fitted = None;
+        if Fitted::concerns(query) {
+            let replicas = self.namespaces.replica_set(&call.name);
+            let replicas = Vec::from_iter(replicas.iter().flat_map(|it| it.nodes()));
+            fitted = apart(|| Fitted::new(self, call.name.as_str(), query, replicas)).await;
+        }
+        let searched = fitted.as_ref().map_or(query, |it| &it.request);
         let mut outcome = if work.as_follower {
-            apart(|| self.namespaces.query_follower(call, query)).await?
+            apart(|| self.namespaces.query_follower(call, searched)).await?
         } else {
-            self.namespaces.query(call, query).await?
+            self.namespaces.query(call, searched).await?
         };
+        fitted.into_iter().for_each(|it| it.apply(query, &mut outcome));
+        self.first_pages.note(call.name.as_str(), query, &outcome, work.began);
         query.finish(&mut outcome.answers)?;
         if let Some(collapsing) = Collapsing::of(query) {
             let clock = self.host.stopwatch();

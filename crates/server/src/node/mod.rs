@@ -28,6 +28,7 @@ use crate::bodies::Bodies;
 use crate::changes::Changes;
 use crate::deferral::Deferrals;
 use crate::endpoint::{Endpoint, Operation};
+use crate::first_pages::FirstPages;
 use crate::handler::running::Running;
 use crate::handler::{Owner, compress};
 use crate::keys::quotas::Usage;
@@ -110,6 +111,7 @@ impl Node {
         let records = Records::new(host.clone());
         let router = Arc::new(Router::new(Owner {
             records: records.clone(),
+            first_pages: FirstPages::new(namespaces.context().settings.search_threads),
             bodies: Bodies::new(host.clone(), cluster.clone(), namespaces.clone()),
             host,
             cluster,

@@ -80,6 +80,9 @@ impl Node {
                     .for_each(|(tenant, id)| self.owner().bodies.held.release(tenant, id));
                 return Some(Bytes::new());
             }
+            Ok(Message::FirstPages(keys)) => {
+                return Some(self.owner().first_pages.recall(&keys, now).encode());
+            }
             Ok(Message::Release(tenant, run)) => {
                 self.owner().parts.release((tenant, run));
                 return Some(Bytes::new());
