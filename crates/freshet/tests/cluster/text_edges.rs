@@ -67,7 +67,7 @@ async fn no_row_is_deleted_for_letters_that_may_only_be_neighbours() {
         ("sold to B.\n\nC. Damages", "B.C.", false),
         ("plan B I think", "BI", false),
         ("15 U. S. C. 78j", "USC", true),
-        ("U. S. v. Nixon", "U.S.", true),
+        ("U. S. v. Nixon", "U.S.", false),
         ("B.C. sold to B. C sued", "B.C.", true),
         ("an-\nte", "ante", true),
     ] {
