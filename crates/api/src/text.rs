@@ -25,6 +25,13 @@ struct KeywordOptions {
     last_as_prefix: Option<bool>,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FilterOptions {
+    last_as_prefix: Option<bool>,
+    allow_joined: Option<bool>,
+}
+
 /// What may stand in the place of a phrase.
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase", bound(deserialize = "'de: 'a"))]
@@ -39,6 +46,7 @@ struct NearOptions {
     within: Option<u64>,
     same: Option<Fragmenting>,
     ordered: Option<bool>,
+    allow_joined: Option<bool>,
 }
 
 pub fn parse_keywords(
@@ -58,16 +66,24 @@ pub fn parse_token_filter(
     operand: &RawValue,
     options: Option<&RawValue>,
 ) -> Result<TokenRequest, Error> {
-    let keywords = || parse_keywords(name, operand, options);
-    match operator {
-        TokenOperator::ContainsAllTokens => keywords().map(TokenRequest::All),
-        TokenOperator::ContainsAnyToken => keywords().map(TokenRequest::Any),
-        TokenOperator::ContainsTokenSequence if options.is_some() => {
-            refuse!("`ContainsTokenSequence` takes no options")
-        }
-        TokenOperator::ContainsTokenSequence => literal(name, operand).map(TokenRequest::Sequence),
-        TokenOperator::ContainsNear => parse_near(name, operand, options),
+    let request: fn(Keywords) -> TokenRequest = match operator {
+        TokenOperator::ContainsAllTokens => TokenRequest::All,
+        TokenOperator::ContainsAnyToken => TokenRequest::Any,
+        TokenOperator::ContainsTokenSequence => |it| TokenRequest::Sequence(it.text),
+        TokenOperator::ContainsNear => return parse_near(name, operand, options),
+    };
+    let options = options.map(|raw| parse_part(name, raw)).transpose()?;
+    let FilterOptions { last_as_prefix, allow_joined } =
+        options.map(|Object(it)| it).unwrap_or_default();
+    if matches!(operator, TokenOperator::ContainsTokenSequence) && last_as_prefix.is_some() {
+        refuse!("`ContainsTokenSequence` takes no options but `allow_joined`");
     }
+    let (text, last_as_prefix) = (literal(name, operand)?, last_as_prefix == Some(true));
+    Ok(allowing(request(Keywords { text, last_as_prefix }), allow_joined))
+}
+
+fn allowing(request: TokenRequest, allow_joined: Option<bool>) -> TokenRequest {
+    if allow_joined == Some(true) { TokenRequest::AllowingJoined(request.into()) } else { request }
 }
 
 fn parse_near(
@@ -76,7 +92,8 @@ fn parse_near(
     options: Option<&RawValue>,
 ) -> Result<TokenRequest, Error> {
     let options = options.map(|raw| parse_part(name, raw)).transpose()?;
-    let NearOptions { within, same, ordered } = options.map(|Object(it)| it).unwrap_or_default();
+    let NearOptions { within, same, ordered, allow_joined } =
+        options.map(|Object(it)| it).unwrap_or_default();
     let reach = match (within, same) {
         (Some(within), None) => Reach::Within(within),
         (None, Some(unit @ (Fragmenting::Sentence | Fragmenting::Paragraph))) => Reach::Same(unit),
@@ -95,7 +112,8 @@ fn parse_near(
         }
     };
     let operands = operands.into_iter().map(parse_operand).collect::<Result<_, _>>()?;
-    Ok(TokenRequest::Near { operands, reach, ordered: ordered == Some(true) })
+    let near = TokenRequest::Near { operands, reach, ordered: ordered == Some(true) };
+    Ok(allowing(near, allow_joined))
 }
 
 fn parse_phrase(name: &str, raw: &RawValue) -> Result<NearPhrase, Error> {

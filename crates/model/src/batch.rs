@@ -236,7 +236,8 @@ pub enum Condition {
 /// Why a write is refused whose effect depends on how spaced letters are read.
 pub fn too_close_to_tell() -> Error {
     let problem = "this write's token filter matches a row only by letters that may not be one \
-                   name, as in `sold to B. C sued`: leave that row out, or write it by id";
+                   name, as in `sold to B. C. Smith sued`: leave that row out, or give the filter the \
+                   option `\"allow_joined\": true` to take all that a query finds";
     Error::Invalid(problem.into())
 }
 

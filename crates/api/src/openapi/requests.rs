@@ -148,10 +148,21 @@ fn keywords() -> Value {
 }
 
 /// `[attribute, operator, keywords]`, with or without options.
-fn with_keywords(operators: &[&str]) -> Value {
-    let options = object(&[], [("last_as_prefix", boolean(), "The last word may be unfinished.")]);
+fn with_keywords(operators: &[&str], options: Value) -> Value {
     let parts = [string(), one_of(operators), keywords(), options];
     either(&[tuple(&parts[..3]), tuple(&parts)])
+}
+
+fn last_as_prefix() -> (&'static str, Value, &'static str) {
+    ("last_as_prefix", boolean(), "The last word may be unfinished.")
+}
+
+fn allow_joined() -> (&'static str, Value, &'static str) {
+    (
+        "allow_joined",
+        boolean(),
+        "Under `legal`, lets a write rely on spaced letters being one word.",
+    )
 }
 
 fn score() -> Value {
@@ -164,7 +175,7 @@ fn score() -> Value {
         attribute.clone(),
         tuple(&[one_of(&["Dist"]), attribute, number_or_text()]),
         tuple(&[one_of(&["Saturate", "Decay"]), named("Score"), curve]),
-        with_keywords(&["BM25"]),
+        with_keywords(&["BM25"], object(&[], [last_as_prefix()])),
         tuple(&[string(), one_of(&["SparseKNN"]), map(with(number(), "minimum", 0))]),
         tuple(&[one_of(&["Sum", "Max"]), array(either(&[named("Score"), number()]))]),
         tuple(&[one_of(&["Product"]), number(), named("Score")]),
@@ -184,8 +195,11 @@ fn filter() -> Value {
         tuple(&[string(), one_of(&["In", "NotIn", "ContainsAny", "NotContainsAny"]), select]),
         tuple(&[one_of(&["And", "Or"]), array(named("Filter"))]),
         tuple(&[one_of(&["Not"]), named("Filter")]),
-        with_keywords(&["ContainsAllTokens", "ContainsAnyToken"]),
-        tuple(&[string(), one_of(&["ContainsTokenSequence"]), keywords()]),
+        with_keywords(
+            &["ContainsAllTokens", "ContainsAnyToken"],
+            object(&[], [last_as_prefix(), allow_joined()]),
+        ),
+        with_keywords(&["ContainsTokenSequence"], object(&[], [allow_joined()])),
         near(),
         tuple(&[string(), one_of(&["Glob", "NotGlob", "IGlob", "NotIGlob", "Regex"]), string()]),
         fuzzy(),
@@ -200,6 +214,7 @@ fn near() -> Value {
         ("within", unsigned(), "The most other words among the phrases."),
         ("same", one_of(&["sentence", "paragraph"]), "In place of `within`."),
         ("ordered", boolean(), "Whether order matters."),
+        allow_joined(),
     ]);
     tuple(&[string(), one_of(&["ContainsNear"]), array(either(&[phrase, any])), options])
 }

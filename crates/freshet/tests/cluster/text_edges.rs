@@ -105,3 +105,46 @@ async fn a_sure_name_in_another_sentence_removes_no_doubt() {
     let delete = json!({"delete_by_filter": ["text", "ContainsTokenSequence", "B.C. sued"]});
     assert_eq!(cluster.client(0).write("m", &delete).await.unwrap().status, 400);
 }
+
+#[tokio::test]
+async fn a_write_relies_on_joined_letters_only_in_a_citation_or_if_it_asks_to() {
+    let (cluster, table) = (Cluster::start(1, &[]).await, Table::new("m", 0));
+    let schema = json!({"text": {"type": "string", "full_text_search": {"tokenizer": "legal"}}});
+    let deleted = async |filter: Value| {
+        let reply =
+            cluster.client(0).write("m", &json!({"delete_by_filter": filter})).await.unwrap();
+        (reply.status != 400).then(|| reply.ok().unwrap()["rows_deleted"].as_u64().unwrap())
+    };
+    for (text, words, is_sure) in [
+        ("sold to B. C. Smith sued", "B.C.", false),
+        ("sold to B.\nC. Smith sued", "BC", false),
+        ("choose A. B. O. U. T. or none", "about", false),
+        ("plans A B C D E F", "abcdef", false),
+        ("sold to B. C. 12 days later", "BC", false),
+        ("option 2 B. C.\n\n3 Damages", "BC", false),
+        ("sold to B. C. Smith sued", "B. C.", true),
+        ("sold to B.C. Smith sued", "B. C.", true),
+        ("see 42 U. S. C. § 1983", "U.S.C.", true),
+        ("410 U. S. 113", "US", true),
+        ("sold to B. C. Smith sued", "Smith sued", true),
+    ] {
+        for operator in ["ContainsAllTokens", "ContainsAnyToken", "ContainsTokenSequence"] {
+            let write = json!({"upsert_rows": [{"id": 1, "text": text}], "schema": schema});
+            table.write(&cluster.client(0), &write).await;
+            let count = deleted(json!(["text", operator, words])).await;
+            assert_eq!(count, is_sure.then_some(1), "{operator} {words} in {text}");
+            if !is_sure {
+                let asking = json!(["text", operator, words, {"allow_joined": true}]);
+                assert_eq!(deleted(asking).await, Some(1), "{operator} {words} in {text}");
+            }
+        }
+    }
+    table
+        .write(&cluster.client(0), &json!({"upsert_rows": [{"id": 1, "text": "to B. C. Smith"}]}))
+        .await;
+    table.until_indexed(&cluster.client(0)).await;
+    let near = |options| json!(["text", "ContainsNear", ["BC", "Smith"], options]);
+    assert_eq!(deleted(near(json!({"within": 1}))).await, None);
+    assert_eq!(deleted(json!(["Not", near(json!({"within": 1}))])).await, None);
+    assert_eq!(deleted(near(json!({"within": 1, "allow_joined": true}))).await, Some(1));
+}

@@ -39,6 +39,8 @@ pub enum TokenRequest {
         /// Whether their order matters.
         ordered: bool,
     },
+    /// One of those with `allow_joined`: a write takes all the rows that a search finds.
+    AllowingJoined(Box<TokenRequest>),
 }
 
 /// One thing that `ContainsNear` looks for.
@@ -64,6 +66,7 @@ pub(super) struct TextField<'a> {
     name: &'a str,
     context: &'static str,
     binder: &'a Binder<'a>,
+    allows_joined: bool,
     pub attribute: AttributeId,
     pub options: TextOptions,
     pub analysis: Analysis,
@@ -80,8 +83,16 @@ impl<'a> TextField<'a> {
         let problem = match found {
             _ if is_ambiguous(binder.schema, name) => AMBIGUOUS,
             Some((attribute, Some(options))) => {
-                let analysis = options.analysis();
-                return Ok(Self { name, context, binder, attribute, options, analysis });
+                let (analysis, allows_joined) = (options.analysis(), false);
+                return Ok(Self {
+                    name,
+                    context,
+                    binder,
+                    allows_joined,
+                    attribute,
+                    options,
+                    analysis,
+                });
             }
             None if name != "id" && binder.schema.vector_named(name).is_none() => {
                 "attribute not found in schema"
@@ -113,6 +124,9 @@ impl<'a> TextField<'a> {
             },
             TokenRequest::Near { operands, reach, ordered } => {
                 self.bind_near(&self.analyse_operands(operands)?, *reach, *ordered)
+            }
+            TokenRequest::AllowingJoined(request) => {
+                Self { allows_joined: true, ..*self }.bind_filter(request)
             }
         }
     }
@@ -281,7 +295,9 @@ impl<'a> TextField<'a> {
 
     /// What a row that passes `test` must also pass, if only those that surely match are wanted.
     fn beyond_doubt(&self, fragmenting: Option<Fragmenting>, test: &TokenTest) -> Option<Filter> {
-        let is_doubtful = self.binder.purpose == Purpose::Write && test.may_match_by_chance();
+        let is_doubtful = self.binder.purpose == Purpose::Write
+            && !self.allows_joined
+            && test.may_match_by_chance();
         (is_doubtful && !self.binder.lets_ties_pass()).then(|| {
             // The index clears the rows that join nothing, so that only the others are read.
             let joined = TokenTest { rule: TokenRule::Joined, ..test.clone() };

@@ -7,7 +7,7 @@ use std::ops::Range;
 use freshet_governor::Scratch;
 
 use super::analysis::{Analysis, Tokenizer};
-use super::initials::{Initials, MAX_CHANCE_LETTERS};
+use super::initials::Initials;
 use super::phrase::{Phrase, Place};
 use super::places::{PLACE_BYTES, bytes_of, covered, places_of};
 use super::proximity::Proximity;
@@ -72,13 +72,7 @@ impl TokenTest {
 
     /// Whether letters that are only neighbours could be read as one of its terms.
     pub(crate) fn may_match_by_chance(&self) -> bool {
-        let is_short = |term: &String| {
-            let term = term.split('\'').next().unwrap_or(term);
-            (2..=MAX_CHANCE_LETTERS).contains(&term.chars().count())
-                && term.chars().all(char::is_alphabetic)
-        };
         self.analysis.tokenizer == Tokenizer::Legal
-            && self.terms.iter().chain(&self.prefixes).any(is_short)
     }
 
     /// Whether the text made of `elements` passes without any such reading.
