@@ -46,7 +46,7 @@ def test_every_type_comes_back_in_its_canonical_form(namespace):
         "uint": (2**64 - 1, 2**64 - 1),
         "float": (0.1 + 0.2, 0.1 + 0.2),
         "uuid": (UUID, UUID.lower()),
-        "datetime": ("2024-03-02T01:00:00.1239+01:00", "2024-03-02T00:00:00.123000000Z"),
+        "datetime": ("2024-03-02T01:00:00.1239+01:00", "2024-03-02T00:00:00.123900000Z"),
     }
     values |= {f"[]{name}": ([given] * 2, [stored] * 2) for name, (given, stored) in values.items()}
     empty = {"id": 2} | {name: [] for name in values if name.startswith("[]")}

@@ -99,7 +99,7 @@ def test_python_values(through):
         .query(rank_by=("at", "asc"), top_k=1, filters=("at", "Eq", at), include_attributes=True)
         .rows
     )
-    assert (row.id, row["at"], row["text"]) == (str(id), "2024-03-02T01:02:03.456000000Z", "é")
+    assert (row.id, row["at"], row["text"]) == (str(id), "2024-03-02T01:02:03.456789000Z", "é")
     # Version 1 of the SDK does not know the default tokenizer, so it leaves the options as a dict.
     assert dict(through[1].schema()["text"].full_text_search)["stemming"] is True
 

@@ -221,7 +221,7 @@ async fn parquet_columns_keep_their_types() {
         ["id", "embedding", "tags", "hash", "score", "nanos"].map(|name| &schema[name]["type"]);
     assert_eq!(types, ["uuid", "[2]f32", "[]string", "uint", "float", "datetime"]);
     let (id, moment) =
-        (|n| format!("00000000-0000-0000-0000-00000000000{n}"), "2024-03-02T10:20:30.456000000Z");
+        (|n| format!("00000000-0000-0000-0000-00000000000{n}"), "2024-03-02T10:20:30.456789000Z");
     let expected = [
         json!({"id": id(1), "embedding": [0.1, -2.0], "title": "Bail \"à\" loyer", "tags": ["a", "b"], "pages": -7,
             "hash": u64::MAX, "score": 2.0, "price": -12.5, "signed": true, "day": "2024-03-02T00:00:00.000000000Z",

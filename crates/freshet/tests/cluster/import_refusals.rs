@@ -31,9 +31,6 @@ const REFUSED: &str = r#"
     ndjson |                   | two columns are named `a`                   | {"id":1,"a":1,"a":2}
     ndjson |                   | row 2: `n` has -9007199254740993            | {"id":1,"n":[0.5]}¶{"id":2,"n":[1, -9007199254740993]}
     ndjson | --schema {"n":"float"}       | row 1: `n` has 9007199254740993  | {"id":1,"n":9007199254740993}
-    ndjson | --schema {"t":"datetime"}    | row 1: `t` has a time finer      | {"id":1,"t":"2024-03-02T10:20:30.4560001Z"}
-    ndjson |                   | row 2: `t` has a time finer                 | {"$schema":{"t":"[]datetime"}}¶{"id":1,"t":["2024-03-02T10:20:30.456000"]}¶{"id":2,"t":["2024-03-02","2024-03-02T10:20:30,0001"]}
-    csv    | --schema {"t":"datetime"}    | row 1: `t` has a time finer      | id,t¶1,2024-03-02T10:20:30.4567+01:00¶
     ndjson | --schema {"n":{"drop":true}} | drop `n` before                  | {"id":1,"n":1}
     ndjson |                   | drop `n` before                             | {"$schema":{"n":{"drop":true}}}¶{"id":1,"n":1}"#;
 
@@ -63,7 +60,6 @@ async fn a_file_that_cannot_be_kept_as_it_is_is_refused() {
         (format!("{FILES}/close96.parquet --id-column at"), "`at` has INT96 times"),
         (format!(r#"{FILES}/close96.parquet --schema {{"at":"string"}}"#), "`at` has INT96 times"),
         (format!("{FILES}/close96.parquet --first-id 0"), "allow that with --lossy"),
-        (format!("{FILES}/close.parquet --first-id 0"), "row 1: `at` has a time finer"),
         (
             format!("{FILES}/types.parquet --id-column key --drop-column nested"),
             "row 2: column `score`",

@@ -47,7 +47,10 @@ fn a_time_in_a_write_is_cut_as_it_is_in_a_row() {
         |_| {},
         async |client| {
             let row = json!({"id": 1, "at": at("0015"), "all": [at("0015")]});
-            let schema = json!({"at": "datetime", "all": "[]datetime"});
+            let schema = json!({
+                "at": {"type": "datetime", "precision": "ms"},
+                "all": {"type": "[]datetime", "precision": "ms"},
+            });
             for is_indexed in [false, true] {
                 for (number, (body, expected)) in cases.iter().enumerate() {
                     let name = &format!("{is_indexed}-{number}");
