@@ -12,8 +12,8 @@ use freshet_governor::{Stages, hold, spend};
 use freshet_model::request::format_datetime;
 use freshet_model::{
     Aggregated, Answer, Computed, Fragment, Id, Measure, MeasuredRecall, Metadata, Name, Notes,
-    Packing, Phase, Precision, QueryOutcome, Recall, Row, Scalar, Schema, Stamps, Tally, TenantId,
-    Value, Vector, WriteOutcome, sparse_key, sparse_weight,
+    Packing, Phase, Precision, QueryOutcome, Recall, Row, Scalar, ScalarType, Schema, Stamps,
+    Tally, TenantId, Value, Vector, WriteOutcome, sparse_key, sparse_weight,
 };
 use half::f16;
 use serde::{Deserialize, Serialize};
@@ -250,6 +250,11 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
     }
     if !recall.is_empty() {
         reply["recall"] = describe_recall(recall);
+    }
+    let fine = schema.live_attributes().filter(|(_, it)| it.element == ScalarType::FineTime);
+    let fine = Vec::from_iter(fine.map(|(_, it)| it.name.as_str()));
+    if !fine.is_empty() {
+        reply["nanosecond_attributes"] = fine.into();
     }
     if schema.unsettled {
         reply["awaits_first_upsert"] = true.into();
@@ -585,6 +590,7 @@ impl Buffer {
             Scalar::String(text) => self.json(&**text),
             Scalar::Uuid(bytes) => self.quoted(uuid::Uuid::from_bytes(*bytes)),
             Scalar::Datetime(milliseconds) => self.quoted(format_datetime(*milliseconds)),
+            Scalar::FineTime(time) => self.quoted(time),
             Scalar::Bytes(bytes) => self.quoted(STANDARD.encode(bytes)),
             Scalar::Json(text) => self.text(text).count(),
         }

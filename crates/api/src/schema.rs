@@ -4,7 +4,9 @@ use freshet_model::request::limits::{
     MAX_ATTRIBUTES, MAX_FULL_TEXT_SEARCH_BYTES, MAX_PATHS, MAX_VECTORS,
 };
 use freshet_model::request::{Declaration, DeclaredType, VECTOR, excerpt};
-use freshet_model::{Error, Metric, Packing, RecallTarget, ScalarType, Schema, ValueType, refuse};
+use freshet_model::{
+    Error, Metric, Packing, RecallTarget, ScalarType, Schema, TimePrecision, ValueType, refuse,
+};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
@@ -59,6 +61,7 @@ struct AttributeSchema<'a> {
     embed: Option<&'a RawValue>,
     sparse_knn: Option<&'a RawValue>,
     paths: Option<Paths>,
+    precision: Option<TimePrecision>,
     drop: Option<bool>,
     settled: Option<bool>,
 }
@@ -135,6 +138,7 @@ pub fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
         fuzzy,
         embed: entry.embed.map(|raw| embed::parse_declarations(&field, raw)).transpose()?,
         paths,
+        precision: entry.precision,
         drop: false,
         settles: entry.settled == Some(true),
     })
@@ -153,6 +157,7 @@ impl AttributeSchema<'_> {
         let Self { ann, full_text_search, embed, sparse_knn, .. } = self;
         type_name.is_some()
             || self.paths.is_some()
+            || self.precision.is_some()
             || self.model.is_some()
             || [filterable, nullable, regex, glob, fuzzy, &self.settled]
                 .iter()

@@ -43,8 +43,9 @@ impl Stored for Image {
 
     /// Its segments and entries may use any of them. The last release must still be able to restore it.
     fn required_features(&self) -> Vec<Feature> {
-        let newest = self.contents.schema.needs_format_8().then_some(features::FORMAT_8);
-        features::BASELINE.iter().copied().chain(newest).collect()
+        let newer = self.contents.schema.needs_format_8().then_some(features::FORMAT_8);
+        let newest = self.contents.schema.needs_format_9().then_some(features::FORMAT_9);
+        features::BASELINE.iter().copied().chain(newer).chain(newest).collect()
     }
 }
 

@@ -263,7 +263,12 @@ impl Condition {
             Self::Incoming { field, operator, source } => {
                 let operand = incoming.and_then(|row| row.field(*source)).unwrap_or_default();
                 spend(searching_nanos(operand, operand.len()));
-                operator.filter(*field, operand.to_vec()).matches(stored)
+                // An attribute that cuts its own times cuts those of another too.
+                let own_type = stored.field(*field).and_then(<[_]>::first).map(Scalar::scalar_type);
+                let fitted = |it: &Scalar| {
+                    own_type.and_then(|own| it.to_time(own)).unwrap_or_else(|| it.clone())
+                };
+                operator.filter(*field, operand.iter().map(fitted).collect()).matches(stored)
             }
         }
     }

@@ -24,6 +24,7 @@ mod score;
 mod select;
 mod term;
 pub mod text;
+mod time;
 mod value;
 mod worth;
 
@@ -47,5 +48,6 @@ pub use schema::*;
 pub use score::*;
 pub use select::{Select, Selected, Stage};
 pub use term::{Binary, DateUnit, Term, Unary};
+pub use time::{FineTime, TimePrecision};
 pub use value::*;
 pub use worth::Worth;

@@ -78,10 +78,12 @@ pub enum ScalarType {
     Datetime,
     Bytes,
     Json,
+    /// A `datetime` that keeps more than milliseconds.
+    FineTime,
 }
 
 impl ScalarType {
-    /// Every one.
+    /// Every one that can be [declared](Self::declared).
     pub const ALL: [Self; 9] = [
         Self::Bool,
         Self::Int,
@@ -93,6 +95,17 @@ impl ScalarType {
         Self::Bytes,
         Self::Json,
     ];
+
+    /// What clients know it as.
+    #[must_use]
+    pub fn declared(self) -> Self {
+        if self == Self::FineTime { Self::Datetime } else { self }
+    }
+
+    /// Whether it is a `datetime`, of either precision.
+    pub fn is_time(self) -> bool {
+        self.declared() == Self::Datetime
+    }
 
     /// Whether its values can be filtered, ordered and grouped, and be the elements of an array.
     pub fn is_comparable(self) -> bool {
@@ -108,7 +121,7 @@ impl ScalarType {
             Self::Float => "float",
             Self::String => "string",
             Self::Uuid => "uuid",
-            Self::Datetime => "datetime",
+            Self::Datetime | Self::FineTime => "datetime",
             Self::Bytes => "bytes",
             Self::Json => "json",
         }
@@ -128,6 +141,14 @@ pub struct ValueType {
     pub element: ScalarType,
     /// Whether it is an array.
     pub array: bool,
+}
+
+impl ValueType {
+    /// What clients know it as.
+    #[must_use]
+    pub fn declared(self) -> Self {
+        Self { element: self.element.declared(), ..self }
+    }
 }
 
 impl fmt::Display for ValueType {

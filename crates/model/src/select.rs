@@ -88,9 +88,13 @@ fn converted(values: &[Scalar], element: ScalarType) -> Vec<Scalar> {
     hold(size_of_val(values) as u64 * Selected::COPIES);
     let convert = |value: &Scalar| match value.scalar_type() {
         same if same == element => Some(value.clone()),
+        // As in any other operand, an attribute that cuts its own times cuts these.
+        time if time.is_time() => value.to_time(element),
         other => cast(value, element).filter(|it| cast(it, other).as_ref() == Some(value)),
     };
-    values.iter().filter_map(convert).collect()
+    let mut converted = Vec::from_iter(values.iter().filter_map(convert));
+    converted.dedup();
+    converted
 }
 
 impl Query {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use freshet_format::Undefined;
 
+use crate::time::MILLISECOND_NS;
 use crate::value::civil_time;
 use crate::{Field, Float, Scalar, ScalarType, Schema};
 
@@ -103,7 +104,7 @@ impl Term {
             Self::Unary(Unary::DatePart(_), _) => ScalarType::Uint,
             Self::Unary(Unary::Cast(target), _) => *target,
             Self::Binary(function, operands) => match operands[0].scalar_type(schema) {
-                ScalarType::Datetime if *function == Binary::Sub => ScalarType::Int,
+                time if time.is_time() && *function == Binary::Sub => ScalarType::Int,
                 same => same,
             },
         }
@@ -136,6 +137,9 @@ impl Unary {
                 Ok(Scalar::Datetime(unit.start_of(*time)))
             }
             (Self::DatePart(unit), Scalar::Datetime(time)) => Ok(Scalar::Uint(unit.part_of(*time))),
+            (Self::DateTrunc(_) | Self::DatePart(_), Scalar::FineTime(time)) => {
+                self.apply(&Scalar::Datetime(time.split().0))
+            }
             (Self::Cast(target), _) => cast(value, target)
                 .ok_or(Undefined("`Cast` met a value that is out of the range of its type")),
             _ => unreachable!("binding has checked the type"),
@@ -143,7 +147,7 @@ impl Unary {
     }
 }
 
-/// The nearest number of the type `target`, unless `number` is out of its range.
+/// The nearest number of the type `target`, unless `number` is out of its range. A time gets that precision.
 pub(crate) fn cast(number: &Scalar, target: ScalarType) -> Option<Scalar> {
     let whole = match *number {
         Scalar::Float(_) if target == ScalarType::Float => return Some(number.clone()),
@@ -151,7 +155,7 @@ pub(crate) fn cast(number: &Scalar, target: ScalarType) -> Option<Scalar> {
         Scalar::Float(Float(float)) => float.round() as i128,
         Scalar::Int(integer) => integer.into(),
         Scalar::Uint(integer) => integer.into(),
-        _ => return None,
+        _ => return number.to_time(target),
     };
     match target {
         ScalarType::Int => whole.try_into().ok().map(Scalar::Int),
@@ -172,6 +176,9 @@ impl Binary {
             }
             (_, Int(left), Int(right)) | (_, Datetime(left), Datetime(right)) => {
                 self.of_integers(*left, *right).map(Int)
+            }
+            (_, Scalar::FineTime(left), Scalar::FineTime(right)) => {
+                Some(Int(((left.nanoseconds() - right.nanoseconds()) / MILLISECOND_NS) as i64))
             }
             (_, Uint(left), Uint(right)) => self.of_integers(*left, *right).map(Uint),
             (_, Scalar::Float(left), Scalar::Float(right)) => {

@@ -7,12 +7,11 @@ use jiff::SignedDuration;
 use jiff::civil::DateTime;
 use serde::{Deserialize, Serialize};
 
-use crate::ScalarType;
+use crate::time::MILLISECOND_NS;
+use crate::{FineTime, Number, ScalarType};
 
-use crate::Number;
-
-/// One value. Values of one type are ordered as the API orders them.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// One value. Values of one type are ordered as the API orders them, and so are times of two precisions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Scalar {
     /// `bool`
     Bool(bool),
@@ -32,7 +31,50 @@ pub enum Scalar {
     Bytes(#[serde(with = "byte_string")] Arc<[u8]>),
     /// `json`, as it was written but for the white space between its tokens.
     Json(Arc<str>),
+    /// `datetime`, in an attribute that keeps more than milliseconds. It needs `format-9`.
+    FineTime(FineTime),
 }
+
+impl Ord for Scalar {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Bool(left), Self::Bool(right)) => left.cmp(right),
+            (Self::Int(left), Self::Int(right)) | (Self::Datetime(left), Self::Datetime(right)) => {
+                left.cmp(right)
+            }
+            (Self::Uint(left), Self::Uint(right)) => left.cmp(right),
+            (Self::Float(left), Self::Float(right)) => left.cmp(right),
+            (Self::String(left), Self::String(right)) | (Self::Json(left), Self::Json(right)) => {
+                left.cmp(right)
+            }
+            (Self::Uuid(left), Self::Uuid(right)) => left.cmp(right),
+            (Self::Bytes(left), Self::Bytes(right)) => left.cmp(right),
+            (Self::FineTime(left), Self::FineTime(right)) => left.cmp(right),
+            _ => self.place_among_types().cmp(&other.place_among_types()),
+        }
+    }
+}
+
+impl PartialOrd for Scalar {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Scalar {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            // Texts of different lengths are not read.
+            (Self::String(left), Self::String(right)) => left == right,
+            _ => self.cmp(other).is_eq(),
+        }
+    }
+}
+
+impl Eq for Scalar {}
 
 impl Scalar {
     /// Its type.
@@ -47,6 +89,33 @@ impl Scalar {
             Self::Datetime(_) => ScalarType::Datetime,
             Self::Bytes(_) => ScalarType::Bytes,
             Self::Json(_) => ScalarType::Json,
+            Self::FineTime(_) => ScalarType::FineTime,
+        }
+    }
+
+    #[cold]
+    fn place_among_types(&self) -> (u8, Option<i128>) {
+        (self.scalar_type().declared() as u8, self.nanoseconds())
+    }
+
+    /// Those since 1970, if it is a time.
+    pub(crate) fn nanoseconds(&self) -> Option<i128> {
+        match *self {
+            Self::Datetime(time_ms) => Some(i128::from(time_ms) * MILLISECOND_NS),
+            Self::FineTime(time) => Some(time.nanoseconds()),
+            _ => None,
+        }
+    }
+
+    /// If it is a time, what an attribute of the type `target` would keep of it.
+    pub(crate) fn to_time(&self, target: ScalarType) -> Option<Self> {
+        match (self, target) {
+            (Self::Datetime(_), ScalarType::Datetime) => Some(self.clone()),
+            (Self::FineTime(time), ScalarType::Datetime) => Some(Self::Datetime(time.split().0)),
+            (_, ScalarType::FineTime) => {
+                self.nanoseconds().map(FineTime::of_nanoseconds).map(Self::FineTime)
+            }
+            _ => None,
         }
     }
 
@@ -56,6 +125,10 @@ impl Scalar {
             Self::Int(number) | Self::Datetime(number) => Some(Number::of_integer(number.into())),
             Self::Uint(number) => Some(Number::of_integer(number.into())),
             Self::Float(number) => Some(number.0.into()),
+            Self::FineTime(time) => {
+                let (whole_ms, rest_ns) = time.split();
+                Some((whole_ms as f64 + rest_ns as f64 / MILLISECOND_NS as f64).into())
+            }
             _ => None,
         }
     }
@@ -69,7 +142,11 @@ impl Scalar {
     pub fn logical_bytes(&self) -> u64 {
         match self {
             Self::Bool(_) => 1,
-            Self::Int(_) | Self::Uint(_) | Self::Float(_) | Self::Datetime(_) => 8,
+            Self::Int(_)
+            | Self::Uint(_)
+            | Self::Float(_)
+            | Self::Datetime(_)
+            | Self::FineTime(_) => 8,
             Self::String(text) | Self::Json(text) => 4 + text.len() as u64,
             Self::Uuid(_) => 16,
             Self::Bytes(bytes) => 4 + bytes.len() as u64,

@@ -3,7 +3,7 @@
 //! Two scalars of one type compare exactly as their keys do.
 
 use freshet_format::Damaged;
-use freshet_model::{Float, Id, Number, Scalar, ScalarType};
+use freshet_model::{FineTime, Float, Id, Number, Scalar, ScalarType};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
@@ -26,7 +26,9 @@ impl<'a> Key<'a> {
     pub fn of(scalar: &'a Scalar) -> Self {
         match scalar {
             Scalar::Bool(value) => Self::Number(u64::from(*value)),
-            Scalar::Int(value) | Scalar::Datetime(value) => Self::of_signed(*value),
+            Scalar::Int(value) | Scalar::Datetime(value) | Scalar::FineTime(FineTime(value)) => {
+                Self::of_signed(*value)
+            }
             Scalar::Uint(value) => Self::Number(*value),
             Scalar::Float(value) => Self::of_float(value.0),
             Scalar::String(text) | Scalar::Json(text) => Self::Bytes(text.as_bytes()),
@@ -60,6 +62,9 @@ impl<'a> Key<'a> {
                 Scalar::Float(Float(float_of(number)))
             }
             (Self::Number(number), ScalarType::Datetime) => Scalar::Datetime(signed_of(number)),
+            (Self::Number(number), ScalarType::FineTime) => {
+                Scalar::FineTime(FineTime(signed_of(number)))
+            }
             (Self::Bytes(bytes), ScalarType::Uuid) => {
                 Scalar::Uuid(bytes.try_into().map_err(Damaged::new)?)
             }

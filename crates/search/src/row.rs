@@ -26,6 +26,7 @@ pub(crate) enum Element<'a> {
     Datetime(i64),
     Bytes(#[serde(serialize_with = "at_once")] &'a [u8]),
     Json(&'a str),
+    FineTime(freshet_model::FineTime),
 }
 
 impl<'a> Element<'a> {
@@ -40,6 +41,7 @@ impl<'a> Element<'a> {
             Scalar::Datetime(value) => Self::Datetime(*value),
             Scalar::Bytes(bytes) => Self::Bytes(bytes),
             Scalar::Json(text) => Self::Json(text),
+            Scalar::FineTime(time) => Self::FineTime(*time),
         }
     }
 
@@ -54,6 +56,7 @@ impl<'a> Element<'a> {
             Self::Datetime(value) => Scalar::Datetime(value),
             Self::Bytes(bytes) => Scalar::Bytes(bytes.into()),
             Self::Json(text) => Scalar::Json(text.into()),
+            Self::FineTime(time) => Scalar::FineTime(time),
         })
     }
 
@@ -64,6 +67,7 @@ impl<'a> Element<'a> {
             (Self::Int(value), ScalarType::Int) | (Self::Datetime(value), ScalarType::Datetime) => {
                 Ok(Key::of_signed(value))
             }
+            (Self::FineTime(time), ScalarType::FineTime) => Ok(Key::of_signed(time.0)),
             (Self::Uint(value), ScalarType::Uint) => Ok(Key::Number(value)),
             (Self::Float(value), ScalarType::Float) => Ok(Key::of_float(value)),
             (Self::String(text), ScalarType::String) => Ok(Key::Bytes(text.as_bytes())),
@@ -81,7 +85,11 @@ impl<'a> Element<'a> {
             Self::Bytes(bytes) => 4 + bytes.len() as u64,
             Self::Uuid(bytes) => bytes.len() as u64,
             Self::Bool(_) => 1,
-            Self::Int(_) | Self::Uint(_) | Self::Float(_) | Self::Datetime(_) => 8,
+            Self::Int(_)
+            | Self::Uint(_)
+            | Self::Float(_)
+            | Self::Datetime(_)
+            | Self::FineTime(_) => 8,
         }
     }
 }

@@ -33,6 +33,30 @@ pub(crate) fn meanings(declarations: &Declarations) -> impl Iterator<Item = Decl
     declarations.iter().map(|(name, it)| meaning(name, it))
 }
 
+/// The schema in `metadata`, in which each `datetime` that keeps nanoseconds says so.
+pub(crate) fn schema_in(metadata: &Value) -> Value {
+    let mut schema = metadata["schema"].clone();
+    let names = metadata["nanosecond_attributes"].as_array().into_iter().flatten();
+    for name in names.filter_map(Value::as_str) {
+        schema.get_mut(name).into_iter().for_each(|it| it["precision"] = "ns".into());
+    }
+    schema
+}
+
+/// Makes a schema from [`schema_in`] one to declare elsewhere. Rows whose times were cut need an attribute that goes
+/// on cutting. The others ask for nanoseconds only once a row has some.
+pub(crate) fn keep_precisions(schema: &mut Declarations) -> bool {
+    let is_time = |it: &&mut Value| matches!(type_of(it), Some(DeclaredType::Value(it)) if it.element.is_time());
+    let mut has_times = false;
+    for options in schema.values_mut().filter(is_time).filter_map(Value::as_object_mut) {
+        if options.remove("precision").is_none_or(|it| it != "ns") {
+            options.insert("precision".into(), "ms".into());
+        }
+        has_times = true;
+    }
+    has_times
+}
+
 /// The vectors that models make, each with its model.
 pub(crate) fn embedded_vectors(
     declarations: &Declarations,

@@ -201,6 +201,7 @@ fn metadata() -> Value {
         ("recall", map(recall), "For each vector attribute, if there are any."),
         ("pinning", pinning, "Only if it is pinned."),
         ("distance_metric", named("Metric"), "Only if it has one, and no vector that shows it."),
+        ("nanosecond_attributes", array(string()), "Only if there are any: the `datetime` attributes that do not cut times to milliseconds."),
         ("awaits_first_upsert", boolean(), "Only if it is true: any vector can then still be added."),
         ("read_only", boolean(), "Only if it is true."),
         ("hold", boolean(), "Only if it is a legal hold."),

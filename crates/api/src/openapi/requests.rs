@@ -116,6 +116,7 @@ fn declaration() -> Value {
         ("fuzzy", boolean(), "Enables `Fuzzy`, and likewise."),
         ("embed", models::declaration(), "For a string: a model makes a vector of it. Null turns that off."),
         ("paths", map(either(&[named("Type"), null()])), "For `json`: each of these keys, with dots between nested ones, can be filtered as `name.key`. Null drops one."),
+        ("precision", one_of(&["ms", "ns"]), "For a new `datetime`: `ms` cuts its times to milliseconds. `ns` is refused where they would be cut."),
         ("settled", boolean(), "For `id`: fixes the schema as a first upsert would."),
         ("drop", boolean(), "True, and alone: removes the attribute and its values."),
     ])

@@ -19,7 +19,7 @@ use freshet_model::{Changes, Error, LifeId, Name, Properties, refuse};
 use freshet_ownership::ask_for_release;
 use freshet_storage::changes::note_once;
 use freshet_storage::errors::unavailable;
-use freshet_storage::features::{BASELINE, FORMAT_8};
+use freshet_storage::features::{BASELINE, FORMAT_8, FORMAT_9};
 use freshet_storage::head::restores::Restore;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::key_trial::fingerprint;
@@ -195,6 +195,9 @@ impl Restorer<'_> {
             // Only now is the last schema known, since it may be in the log.
             if !tracks_changes && restored.contents.schema.needs_format_8() {
                 self.check_features(&[FORMAT_8]).await?;
+            }
+            if restored.contents.schema.needs_format_9() {
+                self.check_features(&[FORMAT_9]).await?;
             }
             // A PUT of this run, or of the one that it resumes, may yet land. A purge must wait for that.
             if is_resumed || doubt.is_raised() {

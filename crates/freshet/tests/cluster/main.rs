@@ -70,6 +70,7 @@ mod table;
 mod tenant_ids;
 mod text_edges;
 mod text_index;
+mod times;
 mod tokens;
 mod tool;
 mod upgrade;

@@ -6,8 +6,8 @@ use super::limits::MAX_ATTRIBUTE_NAME_BYTES;
 use super::vector::check_dimensions;
 use super::{VECTOR, check_attribute_name, excerpt, unsupported};
 use crate::{
-    Attribute, Error, Metric, Packing, Precision, RecallTarget, ScalarType, ValueType,
-    VectorAttribute, refuse,
+    Attribute, Error, Metric, Packing, Precision, RecallTarget, ScalarType, TimePrecision,
+    ValueType, VectorAttribute, refuse,
 };
 
 /// One entry of `schema`. What it leaves out stays as it is, or for a new attribute is the default.
@@ -45,6 +45,8 @@ pub struct Declaration {
     pub embed: Option<Vec<EmbedDeclaration>>,
     /// For a `json`: the keys of each path with dots between them, and its type, or `None` to drop it.
     pub paths: Vec<(String, Option<ValueType>)>,
+    /// For a `datetime`: that of a new one, and the least that an existing one must have.
+    pub precision: Option<TimePrecision>,
     /// Whether to drop the attribute. Nothing else is then set.
     pub drop: bool,
     /// For the id: whether to [settle](crate::Schema::settle) the schema, as a first upsert would.
@@ -135,7 +137,7 @@ impl From<&Attribute> for DeclaredType {
             Some(Packing::Sparse) => Self::Sparse,
             Some(Packing::Multi(stored)) => Self::Multi(stored.dimensions, stored.precision),
             None if attribute.untyped => Self::UntypedArray,
-            None => Self::Value(attribute.value_type()),
+            None => Self::Value(attribute.value_type().declared()),
         }
     }
 }

@@ -106,10 +106,12 @@ impl Declaration {
                     return Err(name_is_taken(&name));
                 }
                 (Some((id, _)), None) => Arc::make_mut(schema).drop_attribute(id),
-                (Some((_, path)), Some(declared)) if path.value_type() != declared => refuse!(
-                    "cannot change the type of the path `{name}` from {} to {declared}: first drop it with null",
-                    path.value_type()
-                ),
+                (Some((_, path)), Some(declared)) if path.value_type().declared() != declared => {
+                    refuse!(
+                        "cannot change the type of the path `{name}` from {} to {declared}: first drop it with null",
+                        path.value_type()
+                    )
+                }
                 (None, Some(_)) if schema.paths_of(whole).count() >= MAX_PATHS => {
                     refuse!(
                         "cannot add the path `{name}`: an attribute may have at most {MAX_PATHS}"

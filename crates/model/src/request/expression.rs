@@ -11,7 +11,7 @@ use super::text::{TextField, TokenRequest};
 use crate::operator::Expects;
 use crate::{
     Condition, Document, Error, Field, Filter, Id, Operator, Scalar, ScalarType, Schema, Select,
-    Value, ValueTest, ValueType, Vectors, WRITTEN_AT,
+    Source, Value, ValueTest, ValueType, Vectors, WRITTEN_AT,
 };
 
 /// A filter or a condition, not yet bound. Its depth and size are within the limits.
@@ -174,6 +174,8 @@ struct Comparison<'a> {
     field_type: ValueType,
     operator: Operator,
     is_untyped: bool,
+    /// Whether its times were cut to milliseconds, though they have been widened since.
+    was_cut: bool,
 }
 
 impl<'a> Comparison<'a> {
@@ -184,7 +186,18 @@ impl<'a> Comparison<'a> {
             let problem = format!("type mismatch, {operator} does not apply to {field_type}");
             return Err(in_key(name, problem));
         }
-        Ok(Self { name, field, field_type, operator, is_untyped: schema.is_untyped(field) })
+        let was_cut = field_type.element == ScalarType::FineTime
+            && field
+                .attribute()
+                .is_some_and(|id| matches!(schema[id].source, Some(Source::Widened(_))));
+        Ok(Self {
+            name,
+            field,
+            field_type,
+            operator,
+            is_untyped: schema.is_untyped(field),
+            was_cut,
+        })
     }
 
     fn with_literal(&self, literal: &Literal) -> Result<Filter, Error> {
@@ -224,14 +237,19 @@ impl<'a> Comparison<'a> {
             }
             Expects::ArrayOrNull => {
                 let elements = literal.to_elements(element).ok_or_else(mismatch);
-                return elements.map(|elements| self.with_whole_array(elements));
+                return elements.map(|elements| self.with_whole_array(self.cut_alike(elements)));
             }
             Expects::Scalar | Expects::ScalarOrNull => one(),
             Expects::List => literal.to_elements(element),
             Expects::ListOrScalar => literal.to_elements(element).or_else(one),
         };
         let operand = operand.ok_or_else(mismatch)?;
-        Ok(self.operator.filter(self.field, operand))
+        Ok(self.operator.filter(self.field, self.cut_alike(operand)))
+    }
+
+    fn cut_alike(&self, operand: Vec<Scalar>) -> Vec<Scalar> {
+        let cut = |it: &Scalar| it.to_time(ScalarType::Datetime)?.to_time(ScalarType::FineTime);
+        if self.was_cut { operand.iter().filter_map(cut).collect() } else { operand }
     }
 
     fn with_whole_array(&self, elements: Vec<Scalar>) -> Filter {
@@ -251,7 +269,10 @@ impl<'a> Comparison<'a> {
             Expects::ListOrScalar => true,
         };
         let has_no_element = self.is_untyped || schema.is_untyped(source);
-        if !shape_fits || source_type.element != self.field_type.element && !has_no_element {
+        if !shape_fits
+            || source_type.element.declared() != self.field_type.element.declared()
+                && !has_no_element
+        {
             return Err(self.mismatch(format!("`{name}`, which is {source_type}")));
         }
         Ok(Condition::Incoming { field: self.field, operator: self.operator, source })
@@ -269,7 +290,9 @@ impl<'a> Comparison<'a> {
         let (field, selected) = find_field(schema, name).map_err(|it| in_key(name, it))?;
         let fits = match (self.field_type.element, selected.element) {
             (Int | Uint | Float, Int | Uint | Float) => true,
-            (ours, theirs) => ours == theirs || self.is_untyped || schema.is_untyped(field),
+            (ours, theirs) => {
+                ours.declared() == theirs.declared() || self.is_untyped || schema.is_untyped(field)
+            }
         };
         if !fits || !selected.element.is_comparable() {
             return Err(self.mismatch(format!("`{name}`, which is {selected}")));

@@ -6,7 +6,7 @@ use crate::{Attribute, Document, Scalar, ScalarType, Schema, Source, Value, Vect
 
 impl Schema {
     /// This schema, grown by all that only `joint` has. What is stored reads the same under it, but for the integers
-    /// that are floats there.
+    /// that are floats there, and the times that are finer.
     pub fn extended_to(&self, joint: &Self) -> Self {
         let lacks = |name| self.attribute(name).is_none() && self.vector_named(name).is_none();
         let mut extended = self.clone();
@@ -26,6 +26,21 @@ impl Schema {
                 extended.drop_attribute(id);
                 let (element, source) = (ScalarType::Float, Some(Source::Widened(id)));
                 extended.attributes.push(Attribute { element, source, ..narrow.clone() });
+            }
+        }
+        let is_fine =
+            |name| joint.attribute(name).is_some_and(|(_, it)| it.element == ScalarType::FineTime);
+        for (id, cut) in self.live_attributes().filter(|(_, it)| it.element == ScalarType::Datetime)
+        {
+            if is_fine(&cut.name) {
+                extended.drop_attribute(id);
+                // A path is read from its `json` again, which has every digit.
+                let source = cut.source.clone().or(Some(Source::Widened(id)));
+                extended.attributes.push(Attribute {
+                    element: ScalarType::FineTime,
+                    source,
+                    ..cut.clone()
+                });
             }
         }
         extended

@@ -5,7 +5,7 @@
 
 use super::by_text::{add_stand_in, vectors_of};
 use super::limits::MAX_ATTRIBUTES_EVER;
-use super::{QueryRequest, excerpt};
+use super::{OutputRequest, QueryRequest, excerpt};
 use crate::{
     Attribute, Computation, Error, Name, Output, Query, ScalarType, Schema, VectorAttribute, refuse,
 };
@@ -33,6 +33,8 @@ enum Respect {
     Type,
     /// It is `int` in some, and has widened to `float` in others.
     Width,
+    /// It cuts times to milliseconds in only some.
+    Precision,
     /// The name may lead into a `json` value there, but is no path of it.
     Nesting,
     Metric,
@@ -119,6 +121,11 @@ impl<'a> JointSchema<'a> {
         if is_widened {
             ours.element = ScalarType::Float;
         }
+        let is_refined =
+            ours.element != theirs.element && ours.element.is_time() && theirs.element.is_time();
+        if is_refined {
+            ours.element = ScalarType::FineTime;
+        }
         let searching = |it: &Attribute| it.text_options().map(|it| (it.analysis(), it.parameters));
         let differences = [
             (
@@ -126,9 +133,13 @@ impl<'a> JointSchema<'a> {
                 ours.array != theirs.array
                     || ours.packing != theirs.packing
                     || ours.as_path() != theirs.as_path()
-                    || ours.element != theirs.element && !theirs.untyped && !is_widened,
+                    || ours.element != theirs.element
+                        && !theirs.untyped
+                        && !is_widened
+                        && !is_refined,
             ),
             (Respect::Width, is_widened),
+            (Respect::Precision, is_refined),
             (Respect::FullTextSearch, searching(ours) != searching(theirs)),
             (Respect::Filterable, ours.filterable != theirs.filterable),
             (Respect::Glob, ours.glob != theirs.glob),
@@ -173,9 +184,14 @@ impl<'a> JointSchema<'a> {
 
     /// Lets integers count as floats where another namespace has those, as they would in one namespace. Says whether
     /// `request` reads any such, which every part must then do under the joint schema.
+    ///
+    /// Times of two precisions are alike, except that rows with those can be merged as they are.
     pub fn widen(&mut self, request: &QueryRequest) -> bool {
-        let widened =
-            Vec::from_iter(self.clashes.extract_if(.., |it| it.respect == Respect::Width));
+        let is_width = |it: &mut Clash| matches!(it.respect, Respect::Width | Respect::Precision);
+        let mut widened = Vec::from_iter(self.clashes.extract_if(.., is_width));
+        let aggregates =
+            request.0.iter().any(|it| matches!(it.output, OutputRequest::Aggregates(..)));
+        widened.retain(|it| aggregates || it.respect == Respect::Width);
         if widened.is_empty() {
             return false;
         }
@@ -253,6 +269,7 @@ impl Clash {
         match self.respect {
             Respect::Type
             | Respect::Width
+            | Respect::Precision
             | Respect::Nesting
             | Respect::Metric
             | Respect::Model => attribute.dropped = true,
@@ -269,6 +286,7 @@ impl Respect {
     fn name(self) -> &'static str {
         match self {
             Self::Type | Self::Width => "type",
+            Self::Precision => "`precision`",
             Self::Nesting => "nesting",
             Self::Metric => "`distance_metric`",
             Self::Model => "model",

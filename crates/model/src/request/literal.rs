@@ -14,8 +14,9 @@ use jiff::fmt::temporal::Pieces;
 
 use super::excerpt;
 use super::limits::{MAX_BYTES_VALUE, MAX_NUMBER_CHARS};
+use crate::time::MILLISECOND_NS;
 use crate::value::{UNIX_EPOCH, civil_time};
-use crate::{Float, Scalar, ScalarType, Value, ValueType, Vector};
+use crate::{FineTime, Float, Scalar, ScalarType, Value, ValueType, Vector};
 
 /// Roughly what one value takes to convert, and to sort if it is in a list.
 const CONVERSION_NANOS: u64 = 50;
@@ -157,6 +158,9 @@ impl Literal {
             (ScalarType::String, Self::String(text)) => Scalar::String(text.clone()),
             (ScalarType::Uuid, Self::String(text)) => Scalar::Uuid(parse_uuid(text)?),
             (ScalarType::Datetime, Self::String(text)) => Scalar::Datetime(parse_datetime(text)?),
+            (ScalarType::FineTime, Self::String(text)) => {
+                Scalar::FineTime(FineTime::of_nanoseconds(parse_nanoseconds(text)?))
+            }
             (ScalarType::Bytes, Self::String(text)) => Scalar::Bytes(parse_bytes(text)?),
             (ScalarType::Json, Self::Null) => return None,
             (ScalarType::Json, _) => Scalar::Json(self.to_json()?),
@@ -279,9 +283,14 @@ fn parse_uuid(text: &str) -> Option<[u8; 16]> {
     plain.then(|| uuid::Uuid::try_parse(text).ok())?.map(uuid::Uuid::into_bytes)
 }
 
-/// Whole milliseconds since 1970. It goes through civil time, since the library's instants end a day
-/// before `9999-12-31`, which clients use for "never".
+/// Whole milliseconds since 1970.
 pub fn parse_datetime(text: &str) -> Option<i64> {
+    parse_nanoseconds(text).map(|time_ns| time_ns.div_euclid(MILLISECOND_NS) as i64)
+}
+
+/// Nanoseconds since 1970. It goes through civil time, since the library's instants end a day
+/// before `9999-12-31`, which clients use for "never".
+pub(crate) fn parse_nanoseconds(text: &str) -> Option<i128> {
     let pieces = Pieces::parse(text).ok()?;
     let offset_ms = pieces.to_numeric_offset().map_or(0, |offset| offset.seconds()) * 1000;
     if pieces.time_zone_annotation().is_some() || offset_ms.abs() >= DAY_MS {
@@ -293,8 +302,10 @@ pub fn parse_datetime(text: &str) -> Option<i64> {
         // The library reads it as the second before, but it follows all of that.
         local_ns += i128::from(999_999_999 - local.subsec_nanosecond());
     }
-    let milliseconds = i64::try_from(local_ns.div_euclid(1_000_000)).ok()? - i64::from(offset_ms);
-    DATETIME_RANGE_MS.contains(&milliseconds).then_some(milliseconds)
+    let time_ns = local_ns - i128::from(offset_ms) * MILLISECOND_NS;
+    let [start_ns, end_ns] =
+        [DATETIME_RANGE_MS.start, DATETIME_RANGE_MS.end].map(|it| i128::from(it) * MILLISECOND_NS);
+    (start_ns..end_ns).contains(&time_ns).then_some(time_ns)
 }
 
 /// Whether the seconds are 60, in a valid time that has seconds.

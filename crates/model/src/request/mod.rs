@@ -55,6 +55,8 @@ pub use embedding::{EMBED, EmbedTarget, IF_STORED, MODEL_IS_LATE, Supplied, Vect
 pub use envelope::{Confinement, Envelope};
 pub use expression::{Expression, Operand, SelectRequest};
 pub use joint::JointSchema;
+#[cfg(test)]
+pub(crate) use literal::parse_nanoseconds;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use load::{LoadId, LoadPart, LoadRefusal, LoadStatus, LoadStep, LoadTerms};
 pub use naming::{NamespaceKeys, put_namespace};

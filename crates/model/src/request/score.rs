@@ -107,13 +107,15 @@ impl ScoreRequest {
             Self::Product(weight, part) => Score::Product(*weight, part.bind_part(binder)?.into()),
             Self::Curve(curve, part) => Score::Curve(*curve, part.bind_part(binder)?.into()),
             Self::Attribute(name) => match numeric_field(binder, name)? {
-                (_, ScalarType::Datetime) => refuse!("`{name}` is a datetime: put it under `Dist`"),
+                (_, element) if element.is_time() => {
+                    refuse!("`{name}` is a datetime: put it under `Dist`")
+                }
                 (field, element) => Score::Attribute { field, signed: element != ScalarType::Uint },
             },
             Self::Distance(name, origin) => {
                 let (field, element) = numeric_field(binder, name)?;
                 let expected = match origin {
-                    _ if element == ScalarType::Datetime => element,
+                    _ if element.is_time() => element,
                     Literal::Unsigned(_) => ScalarType::Uint,
                     Literal::Negative(_) => ScalarType::Int,
                     _ => ScalarType::Float,
@@ -135,11 +137,14 @@ fn is_greatest(score: Measure) -> bool {
 }
 
 fn numeric_field(binder: &Binder, name: &str) -> Result<(Field, ScalarType), Error> {
-    use ScalarType::{Datetime, Float, Int, Uint};
+    use ScalarType::{Datetime, FineTime, Float, Int, Uint};
     match find_field(binder.schema, name) {
         Ok((
             field,
-            ValueType { element: element @ (Int | Uint | Float | Datetime), array: false },
+            ValueType {
+                element: element @ (Int | Uint | Float | Datetime | FineTime),
+                array: false,
+            },
         )) => Ok((field, element)),
         Ok((_, other)) => refuse!("cannot score by `{name}`: its type, {other}, is not a number"),
         Err(problem) => refuse!("cannot score by `{}`: {problem}", excerpt(name)),

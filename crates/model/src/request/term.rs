@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Literal;
 use super::binder::{comparable_field, find_field};
-use crate::ScalarType::{Datetime, Float, Int, Uint};
+use crate::ScalarType::{Datetime, FineTime, Float, Int, Uint};
 use crate::term::cast;
 use crate::{Binary, Error, Scalar, ScalarType, Schema, Term, Unary, refuse};
 
@@ -54,13 +54,13 @@ impl TermRequest {
     ) -> Result<Term, Error> {
         if let Self::Attribute(name) = self
             && let Ok((_, found)) = find_field(schema, name)
-            && (found.array || !types.contains(&found.element))
+            && (found.array || !types.contains(&found.element.declared()))
         {
             refuse!("cannot {verb} `{name}`: its type, {found}, is not {kind}");
         }
         let term = self.bind(schema, verb)?;
         match term.scalar_type(schema) {
-            found if types.contains(&found) => Ok(term),
+            found if types.contains(&found.declared()) => Ok(term),
             found => refuse!("cannot {verb} an expression whose type, {found}, is not {kind}"),
         }
     }
@@ -107,6 +107,11 @@ fn bind_binary(
         }
         [left, right] => [bind(left)?, bind(right)?],
     };
+    let has_fine_time = operands.iter().any(|it| it.scalar_type(schema) == FineTime);
+    let operands = operands.map(|operand| match operand.scalar_type(schema) {
+        Datetime if has_fine_time => Term::Unary(Unary::Cast(FineTime), Arc::new(operand)),
+        _ => operand,
+    });
     let [left, right] = operands.each_ref().map(|it| it.scalar_type(schema));
     if left != right {
         refuse!("cannot {verb} the types {left} and {right}: they must be the same, as by `Cast`");

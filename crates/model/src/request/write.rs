@@ -12,8 +12,8 @@ use super::table::{check_distinct, check_value_count};
 use super::{Declaration, DeclaredType, Expression, Literal, Supplied, Table, VECTOR, embedding};
 use crate::{
     Affected, ArrayEdit, Attribute, AttributeId, Batch, Condition, Document, Encryption, Error,
-    Filter, Guard, Id, Metric, Name, Patch, ScalarType, Schema, Selection, Value, Vector,
-    VectorAttribute, Vectors, WriteOutcome, refuse, too_close_to_tell,
+    Filter, Guard, Id, Metric, Name, Patch, ScalarType, Schema, Selection, TimePrecision, Value,
+    Vector, VectorAttribute, Vectors, WriteOutcome, refuse, too_close_to_tell,
 };
 
 /// The parts of a write, as the client gave them.
@@ -163,6 +163,16 @@ impl WriteRequest {
     /// adds. `Ok(None)` means that it neither creates the namespace nor fails: the reply is then
     /// [`Self::empty_outcome`]. Borrowed, because a write is bound again if its owner changes.
     pub fn bind(&self, name: &Name, schema: Option<&Arc<Schema>>) -> Result<Option<Batch>, Error> {
+        self.bind_keeping(name, schema, TimePrecision::Milliseconds)
+    }
+
+    /// As [`Self::bind`], where a new attribute's times can be kept with the `finest` precision.
+    pub fn bind_keeping(
+        &self,
+        name: &Name,
+        schema: Option<&Arc<Schema>>,
+        finest: TimePrecision,
+    ) -> Result<Option<Batch>, Error> {
         let operations = &self.0;
         let exists_after = schema.is_some() || self.creates();
         let before = match schema {
@@ -178,6 +188,7 @@ impl WriteRequest {
             None => Arc::new(operations.blank_schema()),
         };
         let mut schema = operations.declare_all(before.clone())?;
+        operations.settle_precisions(&mut schema, &before, finest)?;
         self.1.declare(operations, &before, &mut schema)?;
         if schema.unsettled {
             // There is no row to patch or delete, so those are only checked, and imply no type. Its

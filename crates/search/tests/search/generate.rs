@@ -46,6 +46,7 @@ pub fn scalar(scalar_type: ScalarType, number: u32) -> Scalar {
         ScalarType::Bool => Scalar::Bool(number % 2 == 1),
         ScalarType::Int => Scalar::Int(signed),
         ScalarType::Datetime => Scalar::Datetime(signed),
+        ScalarType::FineTime => Scalar::FineTime(freshet_model::FineTime(signed)),
         ScalarType::Uint => Scalar::Uint(if number == 1 { u64::MAX } else { number.into() }),
         ScalarType::Float => {
             let extreme = [-0.0, 0.0, 1e290, -1e-310].get(index).copied();

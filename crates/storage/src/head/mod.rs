@@ -289,6 +289,8 @@ impl Stored for Head {
         let kept = self.restore_points.all().iter().map(|point| &*point.past.contents);
         let has_newer_types =
             kept.clone().chain(&self.contents).any(|it| it.schema.needs_format_8());
+        let has_fine_times =
+            kept.clone().chain(&self.contents).any(|it| it.schema.needs_format_9());
         let has_given_life = kept.chain(&self.contents).any(|it| it.given_life.is_some());
         let is_marked = self.properties.made_as_hold || self.properties.held_stamp.is_some();
         let needs = [
@@ -296,6 +298,7 @@ impl Stored for Head {
             (FORMAT_6, self.mirroring.is_some() || borrows),
             (FORMAT_7, has_given_life || is_marked),
             (features::FORMAT_8, has_newer_types),
+            (features::FORMAT_9, has_fine_times),
         ];
         needs.into_iter().filter_map(|(feature, is_needed)| is_needed.then_some(feature)).collect()
     }

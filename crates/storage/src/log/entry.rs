@@ -74,7 +74,9 @@ impl Entry {
     fn required_features(&self) -> Vec<Feature> {
         let is_new = self.schema.as_ref().is_some_and(|it| it.needs_format_8())
             || self.changes.upserts.first().is_some_and(|it| it.is_stamped());
-        Vec::from_iter(is_new.then_some(features::FORMAT_8))
+        let is_newest = self.schema.as_ref().is_some_and(|it| it.needs_format_9());
+        let needs = [is_new.then_some(features::FORMAT_8), is_newest.then_some(features::FORMAT_9)];
+        needs.into_iter().flatten().collect()
     }
 
     /// Fails if one of `claims` began the entry's epoch, and another claim wrote it. An entry from before

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use uuid::Uuid;
 
 use crate::declarations::{
-    Declarations, embedded_vectors, has_vector_type, meaning, meanings, type_of,
+    Declarations, embedded_vectors, has_vector_type, meaning, meanings, schema_in, type_of,
 };
 use crate::many::folder::Settings;
 use crate::remote::{Life, Remote, accepted};
@@ -85,12 +85,12 @@ impl Export {
     /// Whether it can go on in the namespace that now has this `metadata`.
     pub fn can_resume(&self, metadata: &Value) -> bool {
         self.life.clone().goes_on_in(metadata)
-            && self.schemas.clone().update(&metadata["schema"], &mut std::io::sink()).is_ok()
+            && self.schemas.clone().update(&schema_in(metadata), &mut std::io::sink()).is_ok()
     }
 
     /// Writes the schema, unless the last such line still holds.
     pub fn begin(&mut self, metadata: &Value, output: &mut impl Write) -> Result<()> {
-        self.schemas.update(&metadata["schema"], output)?;
+        self.schemas.update(&schema_in(metadata), output)?;
         self.end_if_whole(metadata, output)
     }
 
@@ -139,7 +139,7 @@ impl Export {
             let Page { rows } = serde_json::from_slice(&body)?;
             // Attributes come and go, so the schema must be the same before and after a page. Even so
             // the page may have one that came and went in between.
-            if self.schemas.update(&latest["schema"], output)?
+            if self.schemas.update(&schema_in(&latest), output)?
                 || !describes(&self.schemas.latest, &rows)
             {
                 rereads += 1;
@@ -268,7 +268,7 @@ fn is_of_type(scalar_type: ScalarType, json: &str) -> bool {
         ScalarType::Uint => json.parse::<u64>().is_ok(),
         ScalarType::Float => json.parse::<f64>().is_ok(),
         ScalarType::Uuid => text.is_some_and(|it| Uuid::try_parse(it).is_ok()),
-        ScalarType::Datetime => text.and_then(parse_datetime).is_some(),
+        ScalarType::Datetime | ScalarType::FineTime => text.and_then(parse_datetime).is_some(),
         ScalarType::Bytes => text.is_some_and(|it| STANDARD.decode(it).is_ok()),
         ScalarType::String => text.is_some(),
     }

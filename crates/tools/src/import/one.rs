@@ -12,7 +12,9 @@ use super::dry_run;
 use super::parts::Parts;
 use super::preamble::{Preamble, parse_schema};
 use super::sender::Sender;
-use crate::declarations::{embedded_vectors, meanings, overlay, type_of};
+use crate::declarations::{
+    embedded_vectors, keep_precisions, meanings, overlay, schema_in, type_of,
+};
 use crate::remote::Remote;
 use crate::source::{Declarations, Declared, Records};
 
@@ -151,6 +153,9 @@ impl<'a> Import<'a> {
         }
         let embedded = BTreeSet::from_iter(embedded_vectors(&existing).map(|(vector, _)| vector));
         let (has_model, has_metric) = (!embedded.is_empty(), self.has_metric());
+        let mut precise = schema_in(&self.metadata).as_object().cloned().unwrap_or_default();
+        keep_precisions(&mut precise);
+        let cutting = meanings(&precise).filter(|it| it.precision.is_some()).map(|it| it.name);
         let Declared { all, by_user: given } = self.options.declared(existing)?;
         let batch_bytes = self.options.batch_bytes.unwrap_or(usual_batch_bytes);
         let mut batcher = Batcher::new(ids, batch_bytes, self.skip);
@@ -159,7 +164,7 @@ impl<'a> Import<'a> {
         if self.skip == 0 && !self.is_resumed {
             batcher.unmarked = embedded;
         }
-        batcher.types.may_cut_times = may_cut_times;
+        (batcher.types.may_cut_times, batcher.types.cutting) = (may_cut_times, cutting.collect());
         batcher.types.declare(&settled);
 
         let (sender, batches) = mpsc::channel(1);

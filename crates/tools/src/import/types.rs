@@ -1,6 +1,6 @@
 //! What the node will take each column for, as far as it decides whether a value is kept.
 //!
-//! A write refuses a long integer that a `float` would round, and cuts a `datetime` to milliseconds.
+//! A write refuses a long integer that a `float` would round, and some attributes cut times to milliseconds.
 //! An import follows the types, so that it can stop first and name the row.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,11 +21,15 @@ const FLOAT_DIGITS: usize = 17;
 pub(super) struct Types {
     pub has_uuid_ids: bool,
     pub may_cut_times: bool,
+    /// The namespace's attributes that cut times to milliseconds.
+    pub cutting: BTreeSet<String>,
     /// The columns that are declared, or have had a value that gives them a type.
     typed: BTreeSet<String>,
     vectors: BTreeSet<String>,
     floats: BTreeSet<String>,
     datetimes: BTreeSet<String>,
+    /// Those of them that have had a time finer than a millisecond.
+    fine_times: BTreeSet<String>,
     /// These keep every digit.
     jsons: BTreeSet<String>,
     /// The column and the row of the first time that would be cut.
@@ -34,7 +38,7 @@ pub(super) struct Types {
     counted_time: Option<(String, u64)>,
     /// For each column, the first number that a float would round, and its row.
     long_numbers: BTreeMap<String, (String, u64)>,
-    /// The columns that have begun with nested lists. A node infers nothing from those.
+    /// The columns that have begun with nested lists, from which a node infers nothing, and the new `fine_times`.
     to_declare: Declarations,
 }
 
@@ -91,13 +95,23 @@ impl Types {
                 }
             }
             if !self.may_cut_times && self.datetimes.contains(name) && has_fine_time(value) {
-                self.fine_time.get_or_insert_with(|| (name.clone(), number));
+                self.note_fine_time(name, number);
             }
             if !self.typed.contains(name) && value != "null" && !elements.is_empty() {
                 gives_type |= self.typed.insert(name.clone());
             }
         }
         gives_type
+    }
+
+    fn note_fine_time(&mut self, name: &str, row: u64) {
+        if self.cutting.contains(name) {
+            self.fine_time.get_or_insert_with(|| (name.into(), row));
+        } else if !self.fine_times.contains(name) {
+            // The node then refuses the batch unless it can keep them.
+            self.fine_times.insert(name.into());
+            self.to_declare.insert(name.into(), serde_json::json!({"precision": "ns"}));
+        }
     }
 
     fn note_numbers(&mut self, name: &str, numbers: &str, row: u64) {
@@ -124,7 +138,7 @@ impl Types {
         }
         if let Some((name, row)) = &self.fine_time {
             bail!(
-                "row {row}: `{name}` has a time finer than a millisecond: declare it `string`, or cut it with --lossy"
+                "row {row}: `{name}` has a time finer than a millisecond, which the namespace's attribute would cut: allow that with --lossy"
             );
         }
         Ok(())

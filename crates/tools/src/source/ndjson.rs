@@ -15,6 +15,7 @@ use super::record::{
     Declarations, Declared, EXPORT_FAILED, EXPORT_KEY, ExportMark, Reader, Record, SCHEMA_KEY,
     is_nested, no_column, reading, repeated_column,
 };
+use crate::declarations::keep_precisions;
 
 /// Twice the longest write that a node takes by default. A longer line is a file of some other kind.
 const MAX_LINE_BYTES: u64 = 1 << 30;
@@ -95,6 +96,13 @@ fn checking_exports(
     const STOPPED: &str = "the file is incomplete: its export was stopped, or it was cut short";
     // The rows so far of an export that has not ended.
     let mut rows = None::<u64>;
+    let mut adjust = move |record: &mut Record| {
+        let mut schema = declared_by(record);
+        if keep_precisions(&mut schema) {
+            record.insert(SCHEMA_KEY.into(), serde_json::value::to_raw_value(&schema)?);
+        }
+        embeddings.adjust(record)
+    };
     let mut next = move || {
         while let Some(mut record) = objects.next().transpose()? {
             let mark = record.remove(EXPORT_KEY).map(|it| serde_json::from_str(it.get()));
@@ -110,12 +118,12 @@ fn checking_exports(
                     if exported > 0 {
                         continue;
                     }
-                    embeddings.adjust(&mut record)?;
+                    adjust(&mut record)?;
                 }
                 None => rows = rows.map(|it| it + u64::from(!record.contains_key(SCHEMA_KEY))),
             }
             if rows.is_some() {
-                embeddings.adjust(&mut record)?;
+                adjust(&mut record)?;
             }
             return Ok(Some(record));
         }

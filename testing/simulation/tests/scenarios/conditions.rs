@@ -96,3 +96,43 @@ fn no_patch_keeps_a_row_from_a_delete_that_takes_several_writes() {
     });
     told.unwrap();
 }
+
+#[test]
+fn an_attribute_from_before_finer_times_goes_on_cutting_them_beside_a_new_one() {
+    let at = |fraction: &str| format!("2027-01-05T09:30:00.{fraction}Z");
+    tell(
+        |_| {},
+        async |client| {
+            let (world, feature) = (&client.fleet.world, features::FORMAT_9.name);
+            world.change_roster(|roster| _ = roster.features.remove(feature));
+            sleep(ms(10_000)).await;
+            let exact = json!({"schema": {"new": {"type": "datetime", "precision": "ns"}}});
+            let rows = json!([{"id": 1, "old": at("0015")}]);
+            let first = json!({"schema": {"old": "datetime"}, "upsert_rows": rows});
+            assert_eq!(write(client, "m", first).await, Ok(1));
+            assert_eq!(write(client, "m", exact).await, Err(400));
+
+            world.change_roster(|roster| _ = roster.features.insert(feature.into()));
+            sleep(ms(10_000)).await;
+            let schema = json!({"old": "datetime", "new": "datetime"});
+            let rows = json!([{"id": 1, "new": at("0015")}]);
+            assert_eq!(
+                write(client, "m", json!({"schema": schema, "patch_rows": rows})).await,
+                Ok(1)
+            );
+            for (filter, count) in [
+                (json!(["old", "Lt", at("0015")]), 0),
+                (json!(["old", "Eq", at("0019")]), 1),
+                (json!(["old", "In", {"$select": "new", "filters": ["id", "Eq", 1]}]), 1),
+                (json!(["new", "Eq", at("0019")]), 0),
+                (json!(["new", "Lt", at("0019")]), 1),
+            ] {
+                let patch = json!({"patch_by_filter": {"filters": filter, "patch": {"n": 1}}});
+                assert_eq!(write(client, "m", patch).await, Ok(count), "{filter}");
+            }
+            let is_older = json!(["old", "Lt", {"$ref_new": "new"}]);
+            let replay = json!({"patch_rows": rows, "patch_condition": is_older});
+            assert_eq!(write(client, "m", replay).await, Ok(0));
+        },
+    );
+}
