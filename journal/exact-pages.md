@@ -24,7 +24,7 @@ A *standing* ranked a row where a search first became sure to measure it, so tha
 Each row that entered the answer had its centroid decoded, its vector rotated twice, and its refinement made again, to find its *floors*.
 Parts of a spread namespace sent *fallbacks*, and a snapshot had to know whether it was divided. All that is deleted.
 
-The cost: a client that omits `offset` from its first page can meet a repeat on its second. Which rare rows a plain search misses may now
+The cost: a client that omits `offset` from its first page can meet a repeat on its second, which was [mended later](first-pages.md). Which rare rows a plain search misses may now
 depend on what is cached, and on how its threads interleave.
 
 A hit's encoding is frozen, so the field of its standing stays, unused. Merging now sorts, so it does not matter in which order an older holder sends its hits.

@@ -15,4 +15,4 @@ The fix of [legal_false_matches](legal_false_matches.md) guarded only the index'
 
 ## Fix
 
-It guards the exact test, ignores a possessive, and reads the normalised text. No name goes on after a blank line. One may still go on after a single line break, since texts are wrapped.
+It guards the exact test, ignores a possessive, and reads the normalised text. No name goes on after a blank line. One could still go on after a single line break, or before a surname, until writes [stopped trusting whole names](legal_false_matches.md).

@@ -1,8 +1,8 @@
 # Times were cut in filters, so a delete took a row outside its bound
 
-- **Status:** refuted
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `a_time_in_a_write_is_cut_as_it_is_in_a_row` in `testing/simulation/tests/scenarios/conditions.rs`
+- **Test:** `times_in_one_millisecond_are_told_apart` in `crates/freshet/tests/cluster/times.rs`, and `an_attribute_from_before_finer_times_goes_on_cutting_them_beside_a_new_one` in `testing/simulation/tests/scenarios/conditions.rs`
 
 ## How it showed
 
@@ -13,6 +13,14 @@ An independent tester of the known issues deleted from 0.9 ms on, and lost a row
 An operand was read as a stored value is, and so cut to milliseconds.
 
 ## Fix
+
+Under `format-9`, a new `datetime` attribute [keeps nanoseconds](../fine-times.md). An older one has rows that were cut, so it goes on cutting its operands.
+
+## Cost
+
+A change of format. A time takes nine bytes in a row instead of six, and 20 more bits in a column. An aggregate across namespaces of both precisions reads the older ones' rows.
+
+## The earlier fix, a refusal
 
 What was cut from a stored time is unknown, so a row in the same millisecond as a finer operand may be on either side of it.
 A write's filter or condition with such an operand is bound twice: for what surely matches, and for what possibly does. A row between the two gets the write a 400. Every other write goes ahead.
@@ -25,7 +33,7 @@ The first fix compared orderings exactly against the stored value, and refused `
 It broke the Python SDK's own test, which looks a row up by the time that it wrote. It refused every versioned upsert made from a clock.
 And it made `delete_by_filter` with `Lt` of a row's own time remove that row, as [an earlier report](datetime_in_filter.md) had warned. An independent tester of clients lost 99 fresh rows that way (`sweep_deletes_rows_just_written`).
 
-## Cost
+## What the refusal cost
 
 A write by filter with a finer time searches once more. A conditional write that is replayed with its own finer version gets a 400, where it was skipped.
 
