@@ -236,7 +236,8 @@ pub enum Condition {
 /// Why a write is refused whose effect depends on how spaced letters are read.
 pub fn too_close_to_tell() -> Error {
     let problem = "this write's token filter matches a row only by letters that may not be one \
-                   name, as in `sold to B. C sued`: leave that row out, or write it by id";
+                   name, as in `sold to B. C. Smith sued`: leave that row out, or give the filter the \
+                   option `\"allow_joined\": true` to take all that a query finds";
     Error::Invalid(problem.into())
 }
 
@@ -272,7 +273,12 @@ impl Condition {
             Self::Incoming { field, operator, source } => {
                 let operand = incoming.and_then(|row| row.field(*source)).unwrap_or_default();
                 spend(searching_nanos(operand, operand.len()));
-                operator.filter(*field, operand.to_vec()).matches(stored)
+                // An attribute that cuts its own times cuts those of another too.
+                let own_type = stored.field(*field).and_then(<[_]>::first).map(Scalar::scalar_type);
+                let fitted = |it: &Scalar| {
+                    own_type.and_then(|own| it.to_time(own)).unwrap_or_else(|| it.clone())
+                };
+                operator.filter(*field, operand.iter().map(fitted).collect()).matches(stored)
             }
         }
     }

@@ -29,8 +29,10 @@ mod nesting;
 mod new_attribute;
 mod overflow;
 mod packed;
+mod paging;
 mod paths;
 mod pattern;
+mod precision;
 mod query;
 mod row_text;
 mod schema_change;
@@ -54,10 +56,13 @@ pub use embedding::{EMBED, EmbedTarget, IF_STORED, MODEL_IS_LATE, Supplied, Vect
 pub use envelope::{Confinement, Envelope};
 pub use expression::{Expression, Operand, SelectRequest};
 pub use joint::JointSchema;
+#[cfg(test)]
+pub(crate) use literal::parse_nanoseconds;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use load::{LoadId, LoadPart, LoadRefusal, LoadStatus, LoadStep, LoadTerms};
 pub use naming::{NamespaceKeys, put_namespace};
 pub use packed::Weights;
+pub use paging::{FirstPage, PageKey, Reordering};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
     Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery, Trim,
