@@ -84,6 +84,7 @@ The testers and reviewers that these pages mention were language models.
 - [Outlines: a deletion under a revoked key forgets no call](outlines.md)
 - [Ordinary metadata: JSON, and integers that widen](ordinary-metadata.md)
 - [One schema says what a value means](one-schema.md)
+- [Times that are finer than a millisecond](fine-times.md)
 - [Documents: guards and subqueries](documents.md)
 
 ## Vector search and recall
@@ -95,6 +96,7 @@ Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping 
 - [Signs before the codes, and corrections after them](signs-and-corrections.md)
 - [A row is found by its own vector](own-vector.md)
 - [Pages are exact, and standings are gone](exact-pages.md)
+- [Fitting later pages to a plain first one](first-pages.md)
 - [A cheaper search that still tests every row](cheaper-search.md)
 - [The order of tiles, and what a search of millions of real rows costs](order-of-tiles.md)
 - [Reading fewer full vectors](fewer-rows-read.md)

@@ -7,7 +7,7 @@
 
 ## How it showed
 
-After `backup --prefix` of one tenant, `keys tenants` listed every customer from that backup, and from the cluster that it was restored into. Another tester saw a restore bring back the deleted note of a prefix that it had nothing to do with.
+After `backup --prefix` of one tenant, `keys tenants` listed every customer from that backup, and from the cluster that it was restored into. Another tester saw a restore bring back the deleted note of a prefix that it had nothing to do with (restore_brings_back_a_deleted_prefix_note).
 
 ## Cause
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-use super::files::SYNCED_MODE;
+use super::files::{SYNCED_MODE, give_to_folders_owner};
 use super::room::{Room, SMALL_OBJECT_BYTES};
 
 /// In the root. No key has a name that starts with a dot and has no checksum.
@@ -35,6 +35,7 @@ impl Ballast {
         if room.spare_bytes() > bytes && bytes > 0 && !self.is_tended.swap(true, Relaxed) {
             let fill = |file: File| Ok(fallocate(file, FallocateFlags::empty(), 0, bytes)?);
             let _: io::Result<()> = open(root, true).and_then(fill);
+            give_to_folders_owner(&root.join(NAME));
         }
     }
 

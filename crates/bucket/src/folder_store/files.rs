@@ -3,8 +3,8 @@
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt, lchown};
+use std::path::{Path, PathBuf};
 
 use md5::{Digest, Md5};
 use tempfile::NamedTempFile;
@@ -12,7 +12,7 @@ use tempfile::NamedTempFile;
 use crate::{Object, Tag};
 
 #[cfg(test)]
-pub(super) static SYNCED: parking_lot::Mutex<std::collections::BTreeSet<std::path::PathBuf>> =
+pub(super) static SYNCED: parking_lot::Mutex<std::collections::BTreeSet<PathBuf>> =
     parking_lot::Mutex::new(std::collections::BTreeSet::new());
 
 pub(super) const PARTIAL_SUFFIX: &str = ".partial";
@@ -67,7 +67,33 @@ pub(super) fn create_partial(folder: &Path) -> io::Result<NamedTempFile> {
     builder.suffix(PARTIAL_SUFFIX).permissions(Permissions::from_mode(UNSYNCED_MODE));
     let partial = builder.tempfile_in(folder)?;
     partial.as_file().lock()?;
+    give_to_folders_owner(partial.path());
     Ok(partial)
+}
+
+/// What root has just made in another user's folder must be that user's, whose processes could not read it otherwise.
+pub(super) fn give_to_folders_owner(path: &Path) {
+    if rustix::process::geteuid().is_root()
+        && let Some(Ok(folder)) = path.parent().map(fs::metadata)
+        && folder.uid() != 0
+    {
+        // Some file systems have no owners, and on some root is nobody.
+        let _ = lchown(path, Some(folder.uid()), Some(folder.gid()));
+    }
+}
+
+/// The path that `folder` has, or will have once it is created, with no links in it.
+pub(super) fn real_path(folder: &Path) -> io::Result<PathBuf> {
+    let mut real = PathBuf::new();
+    for part in std::path::absolute(folder)?.components() {
+        if part == std::path::Component::ParentDir {
+            real.pop();
+        } else {
+            real.push(part);
+            real = unless_absent(real.canonicalize())?.unwrap_or(real);
+        }
+    }
+    Ok(real)
 }
 
 /// A writer that had yet to lock it fails, and so stores nothing.
@@ -89,10 +115,12 @@ pub(super) fn create_folders(folder: &Path, existing: Option<&Path>) -> io::Resu
         return Ok(());
     }
     let below = Vec::from_iter(folder.ancestors().take_while(|it| *it != existing));
-    below.into_iter().rev().try_for_each(|it| {
-        DirBuilder::new()
-            .mode(0o700)
-            .create(it)
-            .or_else(|error| it.is_dir().then_some(()).ok_or(error))
-    })
+    below.into_iter().rev().try_for_each(create_folder)
+}
+
+/// Creates one, unless it is there.
+pub(super) fn create_folder(folder: &Path) -> io::Result<()> {
+    let created = DirBuilder::new().mode(0o700).create(folder);
+    let created = created.map(|()| give_to_folders_owner(folder));
+    created.or_else(|error| folder.is_dir().then_some(()).ok_or(error))
 }

@@ -28,8 +28,8 @@ use bytes::Bytes;
 
 use self::ballast::Ballast;
 use self::files::{
-    PARTIAL_SUFFIX, SYNCED_MODE, create_folders, create_partial, read, remove_if_abandoned, sync,
-    sync_if_allowed, tag_of, unless_absent,
+    PARTIAL_SUFFIX, SYNCED_MODE, create_folders, create_partial, read, real_path,
+    remove_if_abandoned, sync, sync_if_allowed, tag_of, unless_absent,
 };
 use self::layout::Layout;
 use self::room::{Room, SMALL_OBJECT_BYTES};
@@ -101,8 +101,7 @@ impl FolderStore {
     /// The store of a running cluster, whose processes may all use it at once.
     pub fn for_cluster(folder: &Path) -> io::Result<Self> {
         // Its path is its name, which every process must agree on.
-        let real = unless_absent(folder.canonicalize())?;
-        Ok(Self { layout: Layout::Cluster, ..Self::new(real.as_deref().unwrap_or(folder))? })
+        Ok(Self { layout: Layout::Cluster, ..Self::new(&real_path(folder)?)? })
     }
 
     fn path(&self, key: &str) -> PathBuf {

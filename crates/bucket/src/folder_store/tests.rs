@@ -189,3 +189,32 @@ fn a_second_copy_is_a_link_only_to_a_file_that_has_the_same_bytes() {
     assert!(put(b"others").is_err() && put(b"rows").unwrap().is_some());
     assert_eq!(fs::metadata(target.path).unwrap().nlink(), 2);
 }
+
+#[tokio::test]
+async fn a_clusters_folder_has_one_name_before_and_after_it_is_created() {
+    let disk = tempfile::tempdir().unwrap();
+    std::fs::create_dir_all(disk.path().join("real/deep")).unwrap();
+    std::os::unix::fs::symlink("real/deep", disk.path().join("link")).unwrap();
+    for path in ["link/new/store", "link/../other"] {
+        let first = FolderStore::for_cluster(&disk.path().join(path)).unwrap();
+        first.put("a", "rows".into(), Precondition::Absent).await.unwrap();
+        assert_eq!(*first.root, disk.path().join(path).canonicalize().unwrap());
+    }
+}
+
+#[tokio::test]
+async fn all_that_is_made_in_a_folder_belongs_to_its_owner() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let disk = tempfile::tempdir().unwrap();
+    // Only root can give it away.
+    let _ = chown(&disk, Some(4321), None);
+    let files = FolderStore::for_cluster(disk.path()).unwrap();
+    for body in ["first", "second"] {
+        files.put("a/b/1", body.into(), Precondition::None).await.unwrap();
+    }
+    let (owner, mut paths) = (disk.path().metadata().unwrap().uid(), vec![disk.path().to_owned()]);
+    while let Some(path) = paths.pop() {
+        assert_eq!(path.metadata().unwrap().uid(), owner, "{path:?}");
+        paths.extend(path.read_dir().into_iter().flatten().map(|it| it.unwrap().path()));
+    }
+}

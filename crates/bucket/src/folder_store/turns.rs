@@ -6,17 +6,17 @@
 //! renames its claim. Of two that overlap, one has lost its claim before the other tests, or else has finished. The
 //! file's lock only keeps them from getting in each other's way, so one that a paused process holds is passed over.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use md5::{Digest, Md5};
 use tempfile::NamedTempFile;
 
-use super::files::unless_absent;
+use super::files::{create_folder, unless_absent};
 use super::layout::Layout;
 use crate::Precondition;
 
@@ -165,10 +165,7 @@ impl Target<'_> {
     /// The name of the claim that the file at `partial` is to become.
     fn new_claim(&self, partial: &Path) -> io::Result<PathBuf> {
         let claims = self.root.join(CLAIMS);
-        DirBuilder::new()
-            .mode(0o700)
-            .create(&claims)
-            .or_else(|error| claims.is_dir().then_some(()).ok_or(error))?;
+        create_folder(&claims)?;
         let unique = partial.file_name().unwrap_or_default().display();
         Ok(claims.join(format!("{}{unique}", self.claim_prefix())))
     }
