@@ -21,6 +21,7 @@ mod list;
 mod load;
 mod metadata;
 mod model_query;
+mod older_nodes;
 mod openapi;
 mod packed_vectors;
 mod pattern;

@@ -7,7 +7,7 @@ use freshet_model::request::limits::{
 };
 use freshet_model::request::{
     Attributes, CursorRequest, Expression, OutputRequest, PerGroup, QueryRequest, RankBy,
-    RecallRequest, Subquery, Trim, VectorSource,
+    RecallRequest, Subquery, Trim, VectorSource, enclose,
 };
 use freshet_model::{ClusterShare, Error, Measure, Metric, Vector, refuse};
 use serde::{Deserialize, Deserializer};
@@ -149,7 +149,7 @@ pub fn parse_query(text: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     let (envelope, body) = EnvelopeText::open(text)?;
     let (mut request, options) = parse_client_body(body)?;
     if let Some(envelope) = envelope {
-        request.enclose(envelope.parse()?)?;
+        enclose(&mut request, envelope.parse()?)?;
     }
     Ok((request, options))
 }

@@ -8,8 +8,8 @@ use freshet_api::{Examples, Lookup, Target};
 use freshet_model::Name;
 use futures::{StreamExt, stream};
 
+use crate::asking::{Asker, Scope};
 use crate::endpoint::Operation;
-use crate::model_query::{Asker, Scope};
 use crate::reply::Reply;
 
 /// So many namespaces are asked apart at once.

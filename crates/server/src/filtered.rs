@@ -9,6 +9,7 @@ use freshet_host::Lane;
 use freshet_model::{Error, Name, TenantId, refuse};
 use http::request::Parts as Head;
 
+use crate::asking::Scope;
 use crate::authorized::Authorized;
 use crate::endpoint::{Endpoint, Operation};
 use crate::fanout;
@@ -17,7 +18,7 @@ use crate::handler::{Owner, compress};
 use crate::keys::Claims;
 use crate::keys::quotas::Usage;
 use crate::limits::sized;
-use crate::model_query::{self, Scope};
+use crate::model_query;
 use crate::reply::{Reply, forbidden};
 use crate::routing::{Arrival, Router};
 

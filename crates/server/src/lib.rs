@@ -17,6 +17,7 @@
 
 mod admission;
 mod arriving;
+mod asking;
 mod audit_headers;
 mod authorized;
 mod background;

@@ -11,82 +11,29 @@ use std::time::Duration;
 use freshet_api::{EnvelopeText, ModelQuery, ModelUsage, Reranking};
 use freshet_governor::Pool;
 use freshet_host::{Instant, Lane, Share};
-use freshet_model::{Error, Name, VectorAttribute};
+use freshet_model::{Error, Name, Vector, VectorAttribute};
 use freshet_storage::features::FORMAT_9;
 use futures::future::join_all;
 
+use crate::asking::{Asker, Scope};
 use crate::endpoint::Operation;
 use crate::examples::read_examples;
-use crate::fanout;
-use crate::forward::Request;
+use crate::forward::{Message, Request};
 use crate::handler::{Owner, compress};
-use crate::keys::Grant;
-use crate::keys::quotas::Usage;
 use crate::limits::sized;
 use crate::models::Caller;
 use crate::reply::Reply;
-use crate::routing::{Arrival, Router};
-use crate::steady_vectors::steady;
+use crate::routing::Router;
+use crate::steady_vectors::MadeVector;
 
 /// For the embedding, and again for the reranking. With the search, that stays under the SDKs' 60 s.
 const TIME_FOR_MODEL: Duration = Duration::from_secs(20);
+/// For the node that remembers a text's vector. After this, a query goes on with its own.
+const TIME_TO_STEADY: Duration = Duration::from_millis(250);
 /// It is embedded again if its namespace was replaced meanwhile by one with another model.
 const MAX_EMBEDDINGS: usize = 2;
 /// A reply as text, its rows' texts, and the reply that replaces it.
 const COPIES_OF_REPLY: u64 = 3;
-
-/// Where the ordinary query goes.
-pub(crate) enum Scope<'a> {
-    One,
-    /// The arguments of [`fanout::query`].
-    Across((&'a Grant, &'a Usage), &'a mut Vec<Name>),
-}
-
-impl Scope<'_> {
-    /// Sends `request` in its `envelope`, unless that is empty.
-    pub(crate) async fn ask(
-        &mut self,
-        router: &Router,
-        (request, envelope): (Request, &EnvelopeText),
-        arrival: Arrival,
-    ) -> Reply {
-        if envelope.is_empty() {
-            return self.send(router, request, arrival).await;
-        }
-        let is_in_upgrade = || !router.owner.cluster.view().roster.all_have(FORMAT_9);
-        let (envelope, was_in_upgrade) = (envelope.clone(), is_in_upgrade());
-        let is_across = matches!(self, Self::Across(..));
-        let enclose = move |body: &[u8]| match was_in_upgrade {
-            true => envelope.around_in_upgrade(body, is_across),
-            false => Ok(envelope.around(body)),
-        };
-        let (body, memory) = match router.owner.parse(&request, enclose).await {
-            Ok(enclosed) => enclosed,
-            Err(error) => return error.into(),
-        };
-        // Only the text is kept. Whoever parses it is charged for that, and may be this node.
-        memory.shrink(memory.bytes().saturating_sub(body.len() as u64));
-        let request = Request { body: body.into(), gzipped: false, ..request };
-        let reply = self.send(router, request, arrival).await;
-        if reply.status == 422
-            && (was_in_upgrade || is_in_upgrade())
-            && EnvelopeText::is_unknown_to_sender_of(&reply.body)
-        {
-            let reason = "with a token, this query needs a node that has yet to be upgraded";
-            return Error::Unavailable(reason.into()).into();
-        }
-        reply
-    }
-
-    async fn send(&mut self, router: &Router, request: Request, arrival: Arrival) -> Reply {
-        match self {
-            Self::One => router.route(&request, arrival).await,
-            Self::Across(rights, named) => {
-                Box::pin(fanout::query(router, *rights, request, arrival, named)).await
-            }
-        }
-    }
-}
 
 /// Answers `request`, which was `received` then, and whose `refusal` [wants](Reply::wants) models.
 /// `envelope` is its token's, if it has one.
@@ -101,35 +48,6 @@ pub(crate) async fn answer(
     let mut answering = Answering { router, request, asker, scope, usage };
     let share = Share::new(request.tenant, request.name.as_str());
     share.scope(answering.answer(refusal, received)).await.unwrap_or_else(Reply::from)
-}
-
-/// Sends the ordinary queries that one request leads to.
-#[derive(Clone, Copy)]
-pub(crate) struct Asker<'a> {
-    router: &'a Router,
-    request: &'a Request,
-    pub(crate) envelope: &'a EnvelopeText,
-}
-
-impl Asker<'_> {
-    pub(crate) async fn ask(
-        self,
-        scope: &mut Scope<'_>,
-        operation: Operation,
-        body: Vec<u8>,
-    ) -> Reply {
-        let request = Request {
-            operation,
-            body: body.into(),
-            gzipped: false,
-            accepts_gzip: false,
-            ..self.request.clone()
-        };
-        // The model's time is not taken from the search's.
-        let now = self.router.owner.host.now();
-        let arrival = Arrival { connected: now, received: now };
-        scope.ask(self.router, (request, self.envelope), arrival).await
-    }
 }
 
 struct Answering<'a, 's> {
@@ -244,7 +162,8 @@ impl<'a> Answering<'a, '_> {
             let (owner, began) = (&self.router.owner, caller.host.now());
             let (made, tokens) =
                 owner.models.embedding(&model)?.embed(caller, &texts, dimensions).await?;
-            let settle = |(text, it)| steady(owner, (caller.tenant, &model, text), it);
+            let settle =
+                |(text, it)| steady(owner, MadeVector::new((caller.tenant, &model, text), it));
             let made = join_all(texts.iter().copied().zip(made).map(settle)).await;
             self.usage.note_embedding(caller.host.now() - began, tokens);
             for (index, target) in members {
@@ -270,5 +189,19 @@ impl<'a> Answering<'a, '_> {
         let mut scores = model.rerank(caller, &reranking.query, &present).await?.into_iter();
         self.usage.reranking = Some(caller.host.now() - began);
         Ok(texts.iter().map(|text| text.as_ref().and_then(|_| scores.next())).collect())
+    }
+}
+
+/// The vector that [all pages](crate::steady_vectors) of a search use in place of the one that has just been `made`.
+async fn steady(Owner { host, cluster, models, .. }: &Owner, made: MadeVector) -> Vector {
+    let (view, own) = (cluster.view(), made.vector.clone());
+    let keeper = view.preferred(&made.place()).map(|it| it.incarnation);
+    let Some(node) = keeper.filter(|it| Some(*it) != view.me && view.roster.all_have(FORMAT_9))
+    else {
+        return models.steady.settle(made).vector;
+    };
+    match host.timeout(TIME_TO_STEADY, cluster.ask(node, Message::MadeVector(made))).await {
+        Ok(Ok(MadeVector { vector, .. })) => vector,
+        _ => own,
     }
 }

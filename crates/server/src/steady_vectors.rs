@@ -5,18 +5,13 @@
 //! hardly differ. So nothing depends on that memory but where ties fall, and a model that has changed shows at once.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use freshet_cluster::Wire;
 use freshet_governor::Tenant;
 use freshet_model::{Name, Vector};
-use freshet_storage::features::FORMAT_9;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-
-use crate::forward::Message;
-use crate::handler::Owner;
 
 /// The latest 2,600 texts at 768 dimensions, on each node.
 const MAX_BYTES: usize = 8 << 20;
@@ -24,8 +19,6 @@ const MAX_BYTES: usize = 8 << 20;
 const ENTRY_BYTES: usize = 128;
 /// The most by which two vectors of one text may differ, as a share of their length.
 const MAX_NOISE: f64 = 0.01;
-/// After this, a query goes on with its own vector.
-const MAX_WAIT: Duration = Duration::from_millis(250);
 
 /// The hash of a tenant, a model, a length and a text.
 type TextId = [u64; 2];
@@ -34,7 +27,20 @@ type TextId = [u64; 2];
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct MadeVector {
     id: TextId,
-    vector: Vector,
+    pub(crate) vector: Vector,
+}
+
+impl MadeVector {
+    pub(crate) fn new((tenant, model, text): (Tenant, &str, &str), vector: Vector) -> Self {
+        let named = format!("{} {} {model:?} ", tenant.0, vector.0.len());
+        let hash: [u8; 32] = Sha256::new().chain_update(named).chain_update(text).finalize().into();
+        Self { id: [0, 1].map(|word| u64::from_le_bytes(hash.as_chunks().0[word])), vector }
+    }
+
+    /// The node that is preferred for this name remembers it.
+    pub(crate) fn place(&self) -> Name {
+        Name::new(&self.id[0].to_string()).expect("digits are a valid name")
+    }
 }
 
 impl Wire for MadeVector {}
@@ -78,28 +84,6 @@ fn hardly_differ(first: &Vector, later: &Vector) -> bool {
     let (apart, length) =
         pairs.fold((0.0, 0.0), |sums, (a, b)| (sums.0 + (a - b).powi(2), sums.1 + a * a));
     first.0.len() == later.0.len() && apart <= length * MAX_NOISE.powi(2)
-}
-
-/// The vector that the queries of `tenant` use for `text`, for which `model` has just given `vector`.
-pub(crate) async fn steady(
-    Owner { host, cluster, models, .. }: &Owner,
-    (tenant, model, text): (Tenant, &str, &str),
-    vector: Vector,
-) -> Vector {
-    let named = format!("{} {} {model:?} ", tenant.0, vector.0.len());
-    let hash: [u8; 32] = Sha256::new().chain_update(named).chain_update(text).finalize().into();
-    let id = [0, 1].map(|word| u64::from_le_bytes(hash.as_chunks().0[word]));
-    let (made, view) = (MadeVector { id, vector: vector.clone() }, cluster.view());
-    let name = Name::new(&id[0].to_string()).expect("digits are a valid name");
-    let keeper = view.preferred(&name).map(|it| it.incarnation);
-    let Some(node) = keeper.filter(|it| Some(*it) != view.me && view.roster.all_have(FORMAT_9))
-    else {
-        return models.steady.settle(made).vector;
-    };
-    match host.timeout(MAX_WAIT, cluster.ask(node, Message::MadeVector(made))).await {
-        Ok(Ok(MadeVector { vector: first, .. })) if hardly_differ(&first, &vector) => first,
-        _ => vector,
-    }
 }
 
 #[cfg(test)]

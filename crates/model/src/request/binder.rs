@@ -3,9 +3,9 @@
 use std::cell::{Cell, OnceCell};
 use std::fmt::Display;
 
+use super::excerpt;
 use super::limits::{MAX_PATTERNS, MAX_SELECTS};
 use super::nesting::{AMBIGUOUS, is_ambiguous};
-use super::{Confinement, excerpt};
 use crate::{AttributeId, Error, Field, Filter, NAMESPACE, ScalarType, Schema, ValueType, refuse};
 
 /// What a filter selects rows for. One that changes them is held to stricter rules.
@@ -15,12 +15,18 @@ pub(super) enum Purpose {
     Write,
 }
 
+/// What limits the rows that a request may see.
+pub(super) trait Confines {
+    /// The filter that those pass.
+    fn bind(&self, schema: &Schema) -> Result<Filter, Error>;
+}
+
 pub(super) struct Binder<'a> {
     pub schema: &'a Schema,
     pub purpose: Purpose,
     /// While a highlight's ranking is bound, the attribute that `$fragment` stands for.
     pub fragment: Cell<Option<AttributeId>>,
-    confinement: Option<&'a Confinement>,
+    confinement: Option<&'a dyn Confines>,
     /// Its filter, once that has been bound.
     visible: OnceCell<Filter>,
     patterns: Cell<usize>,
@@ -50,7 +56,8 @@ impl<'a> Binder<'a> {
     }
 
     /// For a query, which may have come with a token.
-    pub fn for_query(schema: &'a Schema, confinement: Option<&'a Confinement>) -> Self {
+    pub fn for_query(schema: &'a Schema, confinement: Option<&'a impl Confines>) -> Self {
+        let confinement = confinement.map(|it| it as &dyn Confines);
         Self { confinement, ..Self::new(schema, Purpose::Query) }
     }
 

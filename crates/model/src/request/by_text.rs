@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::query::embedded_by;
 use super::{OutputRequest, RankBy, Subquery, VectorSource, excerpt};
 use crate::{Error, Name, Query, Schema, VectorAttribute, embeddings_of, refuse};
 
@@ -25,15 +26,6 @@ impl Subquery {
             None => bound.can_rank(joint, part),
         }
     }
-}
-
-/// The vectors that `model` makes of `text`, with the one that the text stands for first.
-pub(super) fn embedded_by<'a>(
-    schema: &'a Schema,
-    text: &str,
-    model: &'a str,
-) -> impl Iterator<Item = &'a VectorAttribute> + use<'a> {
-    embeddings_of(&schema.vectors, text).into_iter().filter(move |it| it.model() == Some(model))
 }
 
 /// If `query` searches a text, this checks that the `members` embed it alike. It then gives `joint` a vector that

@@ -6,17 +6,13 @@
 use std::sync::Arc;
 
 use super::binder::{Binder, Purpose};
+use super::enclosing::set_envelope;
+use super::namespace_filter::{decide_tests, stand_in_schema};
 use super::{
-    AggregateRequest, Attributes, ComputeRequest, Expression, GroupKey, Operand, OutputRequest,
+    AggregateRequest, Attributes, ComputeRequest, Expression, GroupKey, OutputRequest,
     QueryRequest, RankBy, ScoreRequest, Subquery, TermRequest,
 };
-use crate::{
-    Attribute, AttributeId, Document, Error, Id, NAMESPACE, Name, Scalar, ScalarType, Schema,
-    Value, ValueType, Vectors,
-};
-
-/// Its name while a test of it is bound, since a schema hides those that begin with `$`.
-const STAND_IN: &str = "namespace";
+use crate::{Error, NAMESPACE, Name, Schema};
 
 /// Where a row's namespace counts among the keys by which one query's rows are merged.
 #[derive(Clone, Copy, Debug, Default)]
@@ -58,28 +54,14 @@ pub fn put_namespace(
         && let Some(token) = envelope.confinement.as_mut().filter(|it| it.speaks_of_namespace())
     {
         (token.namespace, naming.is_used) = (Some(name.clone()), true);
-        request.set_envelope(envelope);
+        set_envelope(request, envelope);
     }
     Ok(naming.is_used.then_some(keys))
 }
 
-/// `filter` as it is in the namespace `name`.
-pub(super) fn with_namespace(filter: &Expression, name: &Name) -> Result<Expression, Error> {
-    let (schema, mut filter) = (stand_in_schema(), filter.clone());
-    let binder = &Binder::new(&schema, Purpose::Query);
-    Naming { name: name.as_str().into(), binder, is_used: false }.filter(&mut filter)?;
-    Ok(filter)
-}
-
-fn stand_in_schema() -> Schema {
-    let text = ValueType { element: ScalarType::String, array: false };
-    let attribute = Attribute { regex: true, fuzzy: true, ..Attribute::new(STAND_IN, text) };
-    Schema::new(ScalarType::Uint, Vec::new(), vec![attribute])
-}
-
 struct Naming<'a> {
     name: Arc<str>,
-    /// Its schema has only the [`STAND_IN`].
+    /// For the [`stand_in_schema`].
     binder: &'a Binder<'a>,
     is_used: bool,
 }
@@ -120,24 +102,7 @@ impl Naming<'_> {
     }
 
     fn filter(&mut self, filter: &mut Expression) -> Result<(), Error> {
-        match filter {
-            Expression::And(parts) | Expression::Or(parts) => {
-                return parts.iter_mut().try_for_each(|part| self.filter(part));
-            }
-            Expression::Not(inner) => return self.binder.negated(|| self.filter(inner)),
-            Expression::Compare(_, _, Operand::Select(it)) => return self.filter(&mut it.filter),
-            Expression::Compare(name, ..) | Expression::Pattern(name, _) if self.meets(name) => {
-                *name = STAND_IN.into()
-            }
-            _ => return Ok(()),
-        }
-        let attributes = vec![(AttributeId(0), Value::Scalar(Scalar::String(self.name.clone())))];
-        let row = Document { id: Id(Scalar::Uint(0)), vectors: Vectors::NONE, attributes };
-        let renamed = |error: Error| {
-            Error::Invalid(error.to_string().replacen("`namespace`", "`$namespace`", 1))
-        };
-        let passes = filter.bind(self.binder).map_err(renamed)?.matches(&row);
-        *filter = if passes { Expression::And(Vec::new()) } else { Expression::Or(Vec::new()) };
+        self.is_used |= decide_tests(filter, &self.name, self.binder)?;
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 //! Otherwise a filter would test one value while its author meant another. No write makes such an *ambiguous* name.
 //! Earlier releases allowed it, so a namespace or an export may have one. It is kept and returned, but never tested.
 
-use super::{Operations, excerpt};
+use super::excerpt;
 use crate::{Error, ScalarType, Schema};
 
 /// Why an ambiguous name cannot be used.
@@ -30,34 +30,31 @@ fn is_in_use(schema: &Schema, name: &str) -> bool {
     schema.attribute(name).is_some() || schema.vector_named(name).is_some()
 }
 
-impl Operations {
-    /// Refuses a write that would make a name ambiguous, or patch one. It found the schema `before`, which its
-    /// declarations made `declared`, and its values then made `after`.
-    pub(super) fn check_nesting(
-        &self,
-        [before, declared, after]: [&Schema; 3],
-    ) -> Result<(), Error> {
-        let patches = self.patches.iter().chain(self.patch_by_filter.iter().map(|it| &it.1));
-        for column in patches.flat_map(|table| &table.columns) {
-            if let Some(whole) = shadowed(after, &column.name) {
-                return Err(leads_into(&column.name, whole));
-            }
+/// Refuses a write that would make a name ambiguous, or that has one among those which are `patched`. It found the
+/// schema `before`, which its declarations made `declared`, and its values then made `after`.
+pub(super) fn check_nesting<'a>(
+    [before, declared, after]: [&Schema; 3],
+    patched: impl Iterator<Item = &'a str>,
+) -> Result<(), Error> {
+    for name in patched {
+        if let Some(whole) = shadowed(after, name) {
+            return Err(leads_into(name, whole));
         }
-        let sizes = |it: &Schema| (it.attributes.len(), it.vectors.len());
-        if sizes(after) == sizes(before) && !before.unsettled {
-            return Ok(());
-        }
-        for name in after.names_in_use() {
-            let Some(whole) = shadowed(after, name) else { continue };
-            // So an export that has both can be imported.
-            let are_declared_together = is_ambiguous(declared, name)
-                && [name, whole].iter().all(|it| !is_in_use(before, it));
-            if !are_declared_together && !is_ambiguous(before, name) {
-                return Err(leads_into(name, whole));
-            }
-        }
-        Ok(())
     }
+    let sizes = |it: &Schema| (it.attributes.len(), it.vectors.len());
+    if sizes(after) == sizes(before) && !before.unsettled {
+        return Ok(());
+    }
+    for name in after.names_in_use() {
+        let Some(whole) = shadowed(after, name) else { continue };
+        // So an export that has both can be imported.
+        let are_declared_together =
+            is_ambiguous(declared, name) && [name, whole].iter().all(|it| !is_in_use(before, it));
+        if !are_declared_together && !is_ambiguous(before, name) {
+            return Err(leads_into(name, whole));
+        }
+    }
+    Ok(())
 }
 
 fn leads_into(name: &str, whole: &str) -> Error {

@@ -5,16 +5,16 @@ use std::sync::Arc;
 
 use super::aggregate::bind_aggregates;
 use super::binder::{Binder, Purpose, filterable_field, find_field};
-use super::by_text::embedded_by;
 use super::packed::bind_multi;
 use super::settling::check_same_metric;
 use super::{
-    AggregateRequest, Collapse, ComputeRequest, Envelope, Expression, GroupRequest, Literal,
-    PerGroup, ScoreRequest, VectorSource, excerpt,
+    AggregateRequest, Collapse, ComputeRequest, Confinement, Envelope, Expression, GroupRequest,
+    Literal, PerGroup, ScoreRequest, VectorSource, excerpt,
 };
 use crate::{
     ClusterShare, Cursor, Effort, Error, Field, Filter, Id, Metric, Output, Projection, Query,
-    Ranking, RecallQuery, RecallTarget, ScalarType, Schema, ValueType, Vector, refuse,
+    Ranking, RecallQuery, RecallTarget, ScalarType, Schema, ValueType, Vector, VectorAttribute,
+    embeddings_of, refuse,
 };
 
 /// One query or several, not yet bound.
@@ -159,13 +159,31 @@ impl QueryRequest {
         self.0.iter().any(|query| query.is_profiled)
     }
 
+    fn confinement(&self) -> Option<&Confinement> {
+        self.0.first()?.confinement()
+    }
+
+    /// Whether a legal hold counts as missing to it.
+    pub fn skips_hold(&self) -> bool {
+        self.confinement().is_some_and(|it| it.skips_hold)
+    }
+
+    /// Its queries' filters, and its token's.
+    pub fn filters(&self) -> impl Iterator<Item = &Expression> {
+        self.0.iter().flat_map(|it| &it.filter).chain(self.confinement().map(|it| &it.filter))
+    }
+
     /// Checks every query against `schema`.
     pub fn bind(&self, schema: &Schema) -> Result<Vec<Query>, Error> {
         // Probes only repeat the others' patterns, and so are counted apart.
         let [own, of_probes] = [(); 2].map(|()| Binder::for_query(schema, self.confinement()));
         let bind = |query: &Subquery| {
             let bound = query.bind_with(if query.is_probe { &of_probes } else { &own })?;
-            query.check_reranked(&bound, schema).map(|()| bound)
+            if let Some(envelope) = query.envelope.as_ref().filter(|_| !query.is_probe) {
+                envelope
+                    .check_reranked(&bound, schema, |name| query.takes_for_null(schema, name))?;
+            }
+            Ok::<_, Error>(bound)
         };
         let queries = self.0.iter().map(bind).collect::<Result<Vec<_>, _>>()?;
         if self.0.iter().any(|subquery| subquery.is_fused) {
@@ -199,6 +217,10 @@ impl Subquery {
     /// Checks it against `schema`.
     pub fn bind(&self, schema: &Schema) -> Result<Query, Error> {
         self.bind_with(&Binder::for_query(schema, self.confinement()))
+    }
+
+    fn confinement(&self) -> Option<&Confinement> {
+        self.envelope.as_ref()?.confinement.as_ref()
     }
 
     /// Only the vectors of a [joint](super::JointSchema) schema can differ in their metrics.
@@ -314,6 +336,15 @@ fn searched_vector<'a>(
     let VectorSource::Model(model) = source else { return name };
     let own = embedded_by(schema, name, model).find(|it| it.dimensions as usize == query.0.len());
     own.map_or(name, |it| &it.name)
+}
+
+/// The vectors that `model` makes of `text`, with the one that the text stands for first.
+pub(super) fn embedded_by<'a>(
+    schema: &'a Schema,
+    text: &str,
+    model: &'a str,
+) -> impl Iterator<Item = &'a VectorAttribute> + use<'a> {
+    embeddings_of(&schema.vectors, text).into_iter().filter(move |it| it.model() == Some(model))
 }
 
 fn sort_key(schema: &Schema, name: &str) -> Result<Field, Error> {

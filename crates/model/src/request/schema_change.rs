@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::deriving::{check_is_no_path, was_widened_from, widen_if};
 use super::embedding::own_cells;
 use super::limits::{MAX_VECTORS, MAX_VECTORS_EVER, MAX_VECTORS_OF_ONE_NAME};
+use super::nesting::check_nesting;
 use super::new_attribute::add_attribute;
 use super::packed::declare_packed;
 use super::settling::{DEFAULT_METRIC, give_metric};
@@ -88,7 +89,9 @@ impl Operations {
                 add_untyped_array(&mut schema, name)?;
             }
         }
-        self.check_nesting([before, &declared, &schema])?;
+        let patches = self.patches.iter().chain(self.patch_by_filter.iter().map(|it| &it.1));
+        let patched = patches.flat_map(|table| &table.columns).map(|column| &*column.name);
+        check_nesting([before, &declared, &schema], patched)?;
         Ok(schema)
     }
 

@@ -22,6 +22,7 @@ use http::request::Parts as Head;
 use http::{HeaderValue, Response};
 
 use crate::admission::Admission;
+use crate::asking::Scope;
 use crate::authorized::Authorized;
 use crate::background::BackgroundCopies;
 use crate::bodies::Bodies;
@@ -33,13 +34,12 @@ use crate::handler::{Owner, compress};
 use crate::keys::quotas::Usage;
 use crate::keys::{Grant, Keys};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered};
-use crate::model_query::{self, Scope};
 use crate::models::Models;
 use crate::records::{Caller, LateRecord, REQUEST_ID, RecordSettings, Records, given_request_id};
 use crate::reply::Reply;
 use crate::routing::{Arrival, Router};
 use crate::sender::Sender;
-use crate::{fanout, filtered, gzip, listing, meters, status};
+use crate::{fanout, filtered, gzip, listing, meters, model_query, status};
 
 /// How long a node that owns nothing goes on routing, so that peers and load balancers notice.
 const LINGER: Duration = Duration::from_secs(1);
