@@ -373,15 +373,14 @@ async fn like_across_namespaces_counts_once_for_each_against_its_keys_rate() {
     let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
     let names = ["a", "b", "c", "d", "e"];
     futures::future::join_all(names.map(|name| fill(&key, name, false))).await;
-    let flags = "acme --access read --max-requests-per-second 10";
+    let flags = "acme --access read --max-requests-per-second 1";
     let reader = tenants.client(0, &tenants.mint_as_given(flags).await);
     let like = json!(["vector", "kNN", {"like": [{"$namespace": "a", "id": 2}]}]);
-    // Each takes half a second of the rate, so a slow machine can only help.
-    for _ in 0..6 {
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-        let query = json!({"namespaces": names, "rank_by": like, "limit": 1});
-        assert_eq!(post(&reader, "/v2/query", &query).await.0, 200);
-    }
+    let query = json!({"namespaces": names, "rank_by": like, "limit": 1});
+    assert_eq!(post(&reader, "/v2/query", &query).await.0, 200);
+    // The next must wait until that one is paid for. A slow machine only shortens the wait.
+    let next = send(&reader, "POST", "/v2/query", &query.to_string()).await;
+    assert!(next.retry_after().unwrap_or_default().as_secs() <= names.len() as u64, "{next:?}");
 }
 
 #[tokio::test]
