@@ -35,6 +35,9 @@ a bad body. A key's client could send an envelope of its own, which can only nar
 | Keep the old walk for that time | Sound once the parser has counted the subqueries, but it keeps the code that was to go, where few tests would reach it |
 | **Send the filter as `among` where that means the same** | Chosen. The earlier release knows `among`, which holds for every query and every score. The parsed query shows whether it has a subquery or `unknown_attributes`. If it has, the envelope goes, and an older node's refusal becomes a 503 |
 
+With one node of each release, nine forms of query with two tokens and a key got the same answers through either, in each of eight
+namespaces and across them. The exception was a token's own subquery in an older node's namespace, which got that 503.
+
 ### What did not move into it
 
 The plan was to carry the vectors of `Embed` and `like` in the envelope too. But those queries must work beside an older
@@ -57,5 +60,5 @@ A token for chunks, `doc In (select of where readers …)`, hides the lists that
 
 ## Cost
 
-A key's query pays one comparison of a prefix. A token's is no longer taken apart and written again at the first node. Its
+A key's query pays one comparison of a prefix, and about 90 more allocated bytes of some 27,000 by the counted costs. A token's is no longer taken apart and written again at the first node. Its
 filter is parsed once, where it was parsed once for each query and subquery. Neither was timed.

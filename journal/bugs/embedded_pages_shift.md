@@ -1,9 +1,10 @@
 # Pages of a search by text could overlap or leave a gap
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** wrong answer
 - **Found by:** reading the manual against its promise on pages
 - **Test:** `the_pages_of_a_search_by_text_fit_together_though_the_model_is_inexact` in `testing/simulation/tests/scenarios/across.rs`
+- **Left:** the vector is only in one node's memory, so pages can still shift across a fault: `the_pages_of_a_search_by_text_fit_together_though_the_nodes_are_replaced`
 
 ## How it showed
 

@@ -15,7 +15,9 @@ The filter was copied into the JSON of every subquery, before any parser had app
 
 ## Fix
 
-It travels once, [in an envelope](../envelopes.md), and the binder joins it after the limit of 32 has been checked. The same query now peaks at 69 MiB.
+It travels once, [in an envelope](../envelopes.md), and the binder joins it after the limit of 32 has been checked. The same query now gets its 400 in 0.1 to 0.3 s, with a peak of 80 MiB.
+
+At first it got a 429 for good: the first node kept the charge for a parsed body while the owner, which was the same node, asked for its own.
 
 ## Cost
 

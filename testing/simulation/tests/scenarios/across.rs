@@ -211,23 +211,48 @@ fn a_poll_lists_a_legal_hold_only_if_it_asks_for_holds() {
     );
 }
 
+/// The ids on eight pages of one row, in ascending order.
+async fn page_by_text(client: &Client, after_each: impl AsyncFn()) -> Vec<u64> {
+    // All are equally far from the text `5`, so the least noise in its vector orders them.
+    let row = |id: i64| json!({"id": id, "text": format!("5 {}", id % 2 * 2 - 1)});
+    embed(client, "a", json!("plain"), &[0]).await;
+    write(client, "a", json!({"upsert_rows": Vec::from_iter((0..8).map(row))})).await;
+    *client.fleet.world.model_servers.noise.lock() = 0.001;
+    let mut ids = Vec::new();
+    for offset in 0..8 {
+        let page =
+            json!({"rank_by": ["text", "kNN", ["Embed", "5"]], "limit": 1, "offset": offset});
+        ids.push(query(client, "a", page).await.1["rows"][0]["id"].as_u64().unwrap());
+        after_each().await;
+    }
+    ids.sort_unstable();
+    ids.dedup();
+    ids
+}
+
 #[test]
 fn the_pages_of_a_search_by_text_fit_together_though_the_model_is_inexact() {
+    tell(|_| {}, async |client| assert_eq!(page_by_text(client, async || {}).await.len(), 8));
+}
+
+#[test]
+#[should_panic(expected = "known bug embedded_pages_shift")]
+fn the_pages_of_a_search_by_text_fit_together_though_the_nodes_are_replaced() {
     tell(
         |_| {},
         async |client| {
-            // All are equally far from the text `5`, so the least noise in its vector orders them.
-            let row = |id: i64| json!({"id": id, "text": format!("5 {}", id % 2 * 2 - 1)});
-            embed(client, "a", json!("plain"), &[0]).await;
-            write(client, "a", json!({"upsert_rows": Vec::from_iter((0..8).map(row))})).await;
-            *client.fleet.world.model_servers.noise.lock() = 0.001;
-            let mut ids = Vec::new();
-            for offset in 0..8 {
-                let page = json!({"rank_by": ["text", "kNN", ["Embed", "5"]], "limit": 1, "offset": offset});
-                ids.push(query(client, "a", page).await.1["rows"][0]["id"].as_u64().unwrap());
-            }
-            ids.sort_unstable();
-            assert_eq!(ids, Vec::from_iter(0..8));
+            // Another search between two pages puts the model's noise out of step with them.
+            let replace = async || {
+                client.fleet.replace_all().await;
+                if client.fleet.world.dice.chance(0.5) {
+                    query(client, "a", near("text", json!(["Embed", "6"]))).await;
+                }
+            };
+            assert_eq!(
+                page_by_text(client, replace).await.len(),
+                8,
+                "known bug embedded_pages_shift"
+            );
         },
     );
 }
