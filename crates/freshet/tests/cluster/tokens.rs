@@ -379,7 +379,7 @@ async fn like_across_namespaces_counts_once_for_each_against_its_keys_rate() {
     let query = json!({"namespaces": names, "rank_by": like, "limit": 1});
     assert_eq!(post(&reader, "/v2/query", &query).await.0, 200);
     // The next must wait until that one is paid for. A slow machine only shortens the wait.
-    let next = send(&reader, "POST", "/v2/query", &query.to_string()).await;
+    let next = reader.send("POST", "/v2/query", query.to_string()).await.unwrap();
     assert!(next.retry_after().unwrap_or_default().as_secs() <= names.len() as u64, "{next:?}");
 }
 
