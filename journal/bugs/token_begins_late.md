@@ -1,8 +1,9 @@
 # An SDK's call that had raised an error could still be applied for four minutes
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** broken promise
 - **Test:** `a_late_fetch_undoes_nothing_but_is_applied_beside_writes_of_other_rows`, `a_fetch_is_late_as_soon_as_its_own_timeout_has_passed`, `a_late_fetch_undoes_nothing_that_an_earlier_owner_did_after_its_call_was_given_up`, `a_token_can_begin_its_change_after_one_timeout_but_not_much_later` in `testing/simulation/tests/scenarios/deferrals.rs`
+- **Left:** A held fetch that arrives within 5 s of its 202 and within its own timeout, as `a_held_fetch_undoes_nothing_however_soon_it_comes` shows. It is the same as a live call that races with another client's write of that row, so to refuse it would fail ordinary calls.
 
 ## How it showed
 

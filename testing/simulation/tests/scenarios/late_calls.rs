@@ -393,3 +393,19 @@ fn an_older_sdks_first_attempt_undoes_nothing_however_late_it_comes() {
         },
     );
 }
+
+/// The call has no retries, and a proxy has failed its fetch at once.
+#[test]
+#[should_panic(expected = "known bug token_begins_late")]
+fn a_held_fetch_undoes_nothing_however_soon_it_comes() {
+    tell(
+        |_| {},
+        async |client| {
+            add(client, 1).await;
+            let address = location(post(client, &put(1, 1), 0).await);
+            change(client, remove(1)).await;
+            fetch(client, 1, &address).await;
+            assert_eq!(ids(client).await, Some(vec![]), "known bug token_begins_late");
+        },
+    );
+}
