@@ -43,6 +43,7 @@ pub struct ServerSettings {
 
 /// Joining takes about a second if the bucket is well.
 const MAX_WAIT_FOR_JOINING: Duration = Duration::from_secs(3);
+const METRICS_PATH: &str = "/metrics";
 const JOINING_POLL: Duration = Duration::from_millis(10);
 /// A request whose body has come within this time is not checked against its key again.
 const KEY_CHECK_LASTS: Duration = Duration::from_micros(100);
@@ -119,6 +120,13 @@ impl Site {
         http: &mut Http,
         connection: &Connection,
     ) -> Option<Response<Bytes>> {
+        let keys = &self.settings.keys;
+        if head.uri.path() == METRICS_PATH
+            && keys.are_overdue_for(&head.headers)
+            && let Err(refusal) = apart(|| keys.await_read(&self.host, &head.headers)).await
+        {
+            return Some(refuse(refusal.into()));
+        }
         Some(match self.answer_at_once(head) {
             Some(denial) if denial.status().is_client_error() => {
                 self.record_refusal(head, connection, denial)
@@ -174,7 +182,7 @@ impl Site {
             "/readyz" => not_ready(),
             "/openapi.json" => Reply::ok(&OPENAPI[..]),
             console::PATH if self.process.get()?.node.is_some() => return Some(console::page()),
-            "/metrics" => return Some(self.metrics(head).unwrap_or_else(refuse)),
+            METRICS_PATH => return Some(self.metrics(head).unwrap_or_else(refuse)),
             _ => return None,
         };
         Some(reply.into_response())
@@ -225,6 +233,11 @@ impl Site {
             None => (apart(|| self.joined()).await.ok_or_else(not_ready)?, true),
         };
         let node = process.node.as_ref().ok_or_else(not_a_node)?;
+        let keys = &self.settings.keys;
+        let await_keys = || apart(|| keys.await_read(&self.host, &head.headers));
+        if keys.are_overdue_for(&head.headers) {
+            await_keys().await?;
+        }
         let (checked, mut authorized) = (self.host.now(), node.authorize(head)?);
         match http
             .unless_hung_up(pin!(self.admit(node, &authorized, head, connection, is_early)))
@@ -239,6 +252,7 @@ impl Site {
         let body = body::receive(http, &mut memory, elapsed).await?;
         // A body can take hours, in which its key may have been revoked or narrowed.
         if self.host.now() - checked > KEY_CHECK_LASTS {
+            await_keys().await?;
             authorized = node.check_key(head)?;
         }
         // A client that has hung up may have moved on, and its change must not follow its next.

@@ -16,6 +16,7 @@ mod commit;
 mod group_commit;
 mod late_attempts;
 mod lookups;
+mod partial;
 mod queue;
 mod replacement;
 mod resolve;
