@@ -4,15 +4,21 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 830: 1 open, 4 partly fixed, 29 limit, 783 fixed, 11 withdrawn, 2 refuted.
+There are 834: 4 open, 7 partly fixed, 25 limit, 787 fixed, 11 withdrawn, 0 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
 | [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
+| [embedded_pages_shift](embedded_pages_shift.md) | partly fixed | wrong answer | Pages of a search by text could overlap or leave a gap |
 | [late_first_attempt_of_older_sdk](late_first_attempt_of_older_sdk.md) | open | wrong answer | An older SDK's first attempt is applied again if it arrives over five minutes late |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
 | [hot_set_is_relieved_late](hot_set_is_relieved_late.md) | partly fixed | lost service | When the hot set moves, queries are refused for over three seconds |
+| [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | open | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
+| [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
+| [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [throttle_misses_its_bounds](throttle_misses_its_bounds.md) | partly fixed | lost service | Processes share a bucket's rate limit unequally, and keep badly to a low one |
+| [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
+| [token_begins_late](token_begins_late.md) | partly fixed | broken promise | An SDK's call that had raised an error could still be applied for four minutes |
 | [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | limit | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
 | [lost_last_entry](lost_last_entry.md) | limit | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
 | [missing_head](missing_head.md) | limit | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
@@ -22,17 +28,13 @@ There are 830: 1 open, 4 partly fixed, 29 limit, 783 fixed, 11 withdrawn, 2 refu
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | limit | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | limit | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
 | [follower_keeps_lost_entry](follower_keeps_lost_entry.md) | limit | lost service | A follower that takes over serves an entry that the bucket has lost, and does not put it back |
-| [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | limit | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | limit | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | limit | lost service | An old SDK cannot delete one name twice in five minutes without a key |
-| [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | limit | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
-| [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | limit | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [two_losses_after_a_restart](two_losses_after_a_restart.md) | limit | lost service | Two losses just after the survivor has rejoined across a split need an operator |
 | [woken_router_refuses_new_write](woken_router_refuses_new_write.md) | limit | lost service | A router that has just woken from a freeze can refuse a new write with a 503 |
 | [carried_backup_keeps_deleted_rows](carried_backup_keeps_deleted_rows.md) | limit | broken promise | A namespace that backups carry forward keeps its deleted rows there |
 | [followers_need_the_owner](followers_need_the_owner.md) | limit | broken promise | Without their owner, followers read the bucket and cannot answer every query |
 | [limits_overshot](limits_overshot.md) | limit | broken promise | Limits on namespaces can be overshot |
-| [long_queries_are_held](long_queries_are_held.md) | limit | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
 | [pins_move_together](pins_move_together.md) | limit | broken promise | Pins that move to one node pass a key's limit |
 | [purge_done_before_late_put](purge_done_before_late_put.md) | limit | broken promise | A PUT that timed out can land after a purge is done |
 | [purges_take_longer](purges_take_longer.md) | limit | broken promise | The deadline for purging was lengthened, and gained exceptions |
@@ -213,7 +215,7 @@ There are 830: 1 open, 4 partly fixed, 29 limit, 783 fixed, 11 withdrawn, 2 refu
 | [curve_hides_overflow](curve_hides_overflow.md) | fixed | wrong answer | An overflow under `Saturate` or `Decay` gave a wrong score with a 200 |
 | [cut_listing_skips_a_namespace](cut_listing_skips_a_namespace.md) | fixed | wrong answer | On SeaweedFS, a listing that was cut at a name skipped that namespace |
 | [damaged_seal_lists_a_name](damaged_seal_lists_a_name.md) | fixed | wrong answer | A damaged seal made the list call show a namespace that never existed |
-| [datetime_in_filter](datetime_in_filter.md) | refuted | wrong answer | A time in a filter is cut to milliseconds, so `Lt` of `00:00:00.0005` leaves out a row at `00:00:00` |
+| [datetime_in_filter](datetime_in_filter.md) | fixed | wrong answer | A time in a filter is cut to milliseconds, so `Lt` of `00:00:00.0005` leaves out a row at `00:00:00` |
 | [deadline_omits_log](deadline_omits_log.md) | fixed | wrong answer | A purge's `deadline` was null while the log held a deleted row |
 | [decay_of_null](decay_of_null.md) | fixed | wrong answer | Under `Decay` of a sum or a maximum, a row that lacked the attribute came first |
 | [deleted_at_survives_a_rollback](deleted_at_survives_a_rollback.md) | fixed | wrong answer | After a rollback, `deleted_at` was that of an earlier deletion |
@@ -222,7 +224,6 @@ There are 830: 1 open, 4 partly fixed, 29 limit, 783 fixed, 11 withdrawn, 2 refu
 | [dropped_description](dropped_description.md) | fixed | wrong answer | After a small node had deleted a namespace, a resent update was answered with the schema of the next one |
 | [duration_becomes_a_bare_integer](duration_becomes_a_bare_integer.md) | fixed | wrong answer | An import made a Parquet duration a bare integer |
 | [embed_tool_undoes_a_change_of_schema](embed_tool_undoes_a_change_of_schema.md) | fixed | wrong answer | `freshet embed` undid a change of the schema, or gave a row an old text's vector |
-| [embedded_pages_shift](embedded_pages_shift.md) | fixed | wrong answer | Pages of a search by text could overlap or leave a gap |
 | [export_sees_only_a_change_of_type](export_sees_only_a_change_of_type.md) | fixed | wrong answer | An export missed a vector's change of model, and a path's of type |
 | [export_spans_a_restore](export_spans_a_restore.md) | fixed | wrong answer | An export, or a resumed import, did not notice a restore |
 | [failover_hides_deletion_from_import](failover_hides_deletion_from_import.md) | fixed | wrong answer | After a failover, an import filled a name that had been deleted or purged meanwhile |
@@ -280,6 +281,7 @@ There are 830: 1 open, 4 partly fixed, 29 limit, 783 fixed, 11 withdrawn, 2 refu
 | [long_token](long_token.md) | fixed | wrong answer | A filter ignored a word that was too long to index |
 | [lucky_estimates](lucky_estimates.md) | fixed | wrong answer | Estimates that were only lucky ruled out rows of the answer |
 | [match_across_fragments_has_no_highlight](match_across_fragments_has_no_highlight.md) | fixed | wrong answer | A match that spans fragments gets no highlight |
+| [max_dist_misses_equal_vector](max_dist_misses_equal_vector.md) | fixed | wrong answer | Under the cosine, `max_dist: 0` missed an equal vector |
 | [mean_outside_its_values](mean_outside_its_values.md) | fixed | wrong answer | `Avg` could exceed `Max` |
 | [metadata_shows_half_an_update](metadata_shows_half_an_update.md) | fixed | wrong answer | The metadata showed half of an update |
 | [mixed_leases](mixed_leases.md) | fixed | wrong answer | A node without a lease passed on stale answers from an owner that had one |
@@ -346,7 +348,7 @@ There are 830: 1 open, 4 partly fixed, 29 limit, 783 fixed, 11 withdrawn, 2 refu
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
 | [sum_loses_small_values](sum_loses_small_values.md) | fixed | wrong answer | A sum of floats lost its small values if larger ones of two sizes cancelled |
 | [sum_stops_at_greatest](sum_stops_at_greatest.md) | fixed | wrong answer | A sum or a score that overflowed was shown as the greatest float |
-| [times_are_cut](times_are_cut.md) | refuted | wrong answer | Times were cut in filters, so a delete took a row outside its bound |
+| [times_are_cut](times_are_cut.md) | fixed | wrong answer | Times were cut in filters, so a delete took a row outside its bound |
 | [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
 | [true_resets_text_options](true_resets_text_options.md) | fixed | wrong answer | `"full_text_search": true` reset an attribute's options |
 | [ts_copy_denies_its_source](ts_copy_denies_its_source.md) | fixed | wrong answer | After a client hangs up during a copy's swap, a later copy can get a 404 for a source that exists |
@@ -592,6 +594,7 @@ There are 830: 1 open, 4 partly fixed, 29 limit, 783 fixed, 11 withdrawn, 2 refu
 | [modest_keys_fill_the_node](modest_keys_fill_the_node.md) | fixed | lost service | Many keys with small backlogs made a node short of memory |
 | [move_ends_in_an_outage](move_ends_in_an_outage.md) | fixed | lost service | In an outage, a spread namespace's segment was handed to a node that could not download it |
 | [narrow_link_backs_up_nothing](narrow_link_backs_up_nothing.md) | fixed | lost service | Over a narrow link a backup stored nothing, or lost its lock |
+| [new_folder_is_taken_for_a_copy](new_folder_is_taken_for_a_copy.md) | fixed | lost service | A new folder behind a link was taken for a copy of itself |
 | [new_keys_refused_after_revoked_deletion](new_keys_refused_after_revoked_deletion.md) | fixed | lost service | For a day after a deletion under a revoked key, the name refuses new keys that have no count |
 | [newer_backup_derails_resumed_restore](newer_backup_derails_resumed_restore.md) | fixed | lost service | A killed restore could not be finished once another backup had run |
 | [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |
@@ -677,7 +680,9 @@ There are 830: 1 open, 4 partly fixed, 29 limit, 783 fixed, 11 withdrawn, 2 refu
 | [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
 | [throttled_tenant_stalls_others](throttled_tenant_stalls_others.md) | fixed | lost service | One tenant's throttled objects stalled every other tenant's writes |
 | [token_expires_by_time_of_day](token_expires_by_time_of_day.md) | fixed | lost service | A deferred change was refused after four minutes, or if clocks differed |
+| [token_refuses_subquery_of_visible_rows](token_refuses_subquery_of_visible_rows.md) | fixed | lost service | A token's query was refused a subquery of rows that it could see |
 | [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
+| [tool_as_root_breaks_serve](tool_as_root_breaks_serve.md) | fixed | lost service | A tool that root ran left files that `freshet serve` could not read |
 | [trial_dropped_while_failing](trial_dropped_while_failing.md) | fixed | lost service | A node that could not read segments went back to work after 30 s |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
 | [unfenced_waits_for_ever](unfenced_waits_for_ever.md) | fixed | lost service | The 503 that asks for `freshet fence` took 10 to 25 s |
@@ -823,7 +828,6 @@ There are 830: 1 open, 4 partly fixed, 29 limit, 783 fixed, 11 withdrawn, 2 refu
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
 | [sweeps_fall_behind](sweeps_fall_behind.md) | fixed | broken promise | Under a fast churn of names, deleted rows outlasted their deadline, and markers and receipts piled up |
 | [sweeps_miss_unlisted_name](sweeps_miss_unlisted_name.md) | fixed | broken promise | On SeaweedFS, no sweep visited `docs.versions` |
-| [token_begins_late](token_begins_late.md) | fixed | broken promise | An SDK's call that had raised an error could still be applied for four minutes |
 | [undelete_doubles_purge_deadline](undelete_doubles_purge_deadline.md) | fixed | broken promise | After an undeletion, a deleted row stayed for a second retention |
 | [undo_misses_spare](undo_misses_spare.md) | fixed | broken promise | `as_of` and `undelete` gave a 500, though a spare key still held the entry |
 | [upgrade_replaces_namespace_for_tools](upgrade_replaces_namespace_for_tools.md) | fixed | broken promise | In a rolling upgrade, the tools said that a namespace had been replaced |

@@ -345,6 +345,24 @@ async fn a_subquery_of_the_lists_that_a_token_hides_is_refused_and_not_taken_for
 }
 
 #[tokio::test]
+async fn a_subquery_of_lists_that_a_token_may_see_is_answered() {
+    let tenants = Tenants::start().await;
+    let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    let rows = json!([
+        {"id": 1, "thread": 1, "to": "ann", "subject": "lease"}, {"id": 2, "thread": 1},
+        {"id": 3, "thread": 3, "to": "bo", "subject": "lease"},
+    ]);
+    assert_eq!(post(&key, "/v2/namespaces/m", &json!({"upsert_rows": rows})).await.0, 200);
+    let in_thread = |test| json!(["thread", "In", {"$select": "id", "filters": test}]);
+    let hers = in_thread(json!(["to", "Eq", "ann"]));
+    for filter in [json!(["Or", [["subject", "Eq", "memo"], hers]]), hers] {
+        let holder = holder_of(&tenants, &key, json!({"namespace": "m", "filters": filter})).await;
+        let on_leases = in_thread(json!(["subject", "Eq", "lease"]));
+        assert_eq!(found(&holder, &on_leases).await, json!([1, 2]));
+    }
+}
+
+#[tokio::test]
 async fn a_token_reaches_a_legal_hold_only_if_its_maker_named_it() {
     let tenants = Tenants::start().await;
     let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);

@@ -16,7 +16,7 @@ pub fn enclose(request: &mut QueryRequest, envelope: Envelope) -> Result<(), Err
         }
         let lists = HiddenLists::of(&confinement.filter);
         let mut filters = request.0.iter_mut().flat_map(|query| &mut query.filter);
-        filters.try_for_each(|filter| lists.check(filter))?;
+        filters.try_for_each(|filter| lists.check(filter, false))?;
     }
     set_envelope(request, envelope);
     Ok(())
@@ -31,7 +31,8 @@ pub(super) fn set_envelope(request: &mut QueryRequest, envelope: Envelope) {
 /// through their documents' access lists.
 ///
 /// A query's own subquery of those lists would find none, so that `NotIn` would leave nothing out. Nor may it be shown
-/// them. So it is refused, which depends on no row.
+/// them. So it is refused, which depends on no row. A subquery that can only admit rows is let through if the token
+/// may well see some of the lists.
 struct HiddenLists<'a>(Vec<Link<'a>>);
 
 struct Link<'a> {
@@ -40,6 +41,13 @@ struct Link<'a> {
     names: [&'a str; 2],
     /// Whether every row that the token sees passes `test`.
     is_required: bool,
+}
+
+impl Link<'_> {
+    /// A list may pass by another test. Or it may name its own id, as the first mail of a thread does.
+    fn may_show_lists(&self) -> bool {
+        !self.is_required || self.names[1] == "id"
+    }
 }
 
 impl<'a> HiddenLists<'a> {
@@ -70,17 +78,19 @@ impl<'a> HiddenLists<'a> {
         }
     }
 
-    fn check(&self, filter: &mut Expression) -> Result<(), Error> {
+    fn check(&self, filter: &mut Expression, is_negated: bool) -> Result<(), Error> {
         if self.0.iter().any(|link| link.is_required && link.test == filter) {
             *filter = Expression::And(Vec::new());
         }
         match filter {
             Expression::And(parts) | Expression::Or(parts) => {
-                parts.iter_mut().try_for_each(|part| self.check(part))
+                parts.iter_mut().try_for_each(|part| self.check(part, is_negated))
             }
-            Expression::Not(inner) => self.check(inner),
-            Expression::Compare(name, _, Operand::Select(select)) => {
-                if self.0.iter().any(|link| link.names == [&**name, &*select.name]) {
+            Expression::Not(inner) => self.check(inner, !is_negated),
+            Expression::Compare(name, operator, Operand::Select(select)) => {
+                let is_negated = is_negated != operator.is_negated();
+                let mut links = self.0.iter().filter(|it| it.names == [&**name, &*select.name]);
+                if links.any(|link| is_negated || !link.may_show_lists()) {
                     refuse!(
                         "the token's filter hides the rows from which it selects `{}`, so a query cannot \
                          select from them: put this test in the token's filter, or join the `filters` of \
@@ -88,7 +98,7 @@ impl<'a> HiddenLists<'a> {
                         excerpt(&select.name)
                     );
                 }
-                self.check(&mut select.filter)
+                self.check(&mut select.filter, is_negated)
             }
             _ => Ok(()),
         }

@@ -163,7 +163,7 @@ impl QueryRequest {
         self.0.iter().any(|query| query.is_profiled)
     }
 
-    fn confinement(&self) -> Option<&Confinement> {
+    pub(super) fn confinement(&self) -> Option<&Confinement> {
         self.0.first()?.confinement()
     }
 
@@ -223,7 +223,7 @@ impl Subquery {
         self.bind_with(&Binder::for_query(schema, self.confinement()))
     }
 
-    fn confinement(&self) -> Option<&Confinement> {
+    pub(super) fn confinement(&self) -> Option<&Confinement> {
         self.envelope.as_ref()?.confinement.as_ref()
     }
 

@@ -3,8 +3,8 @@
 use freshet_simulation::purge_deadline;
 use serde_json::json;
 
-use super::copies::with_mark;
-use super::erasure::purge_status;
+use super::copies::{KEY, copy, with_mark};
+use super::erasure::{await_purge, purge_status};
 use super::loads::{parts, stage};
 use super::undo::{HOUR, MINUTE, holding_row_7, path, retain, rewind};
 use super::*;
@@ -132,32 +132,26 @@ fn a_head_and_floor_from_before_a_load_are_ruled_out_and_get_none_of_it_collecte
 
 #[test]
 fn a_purge_also_removes_the_deleted_rows_that_a_copy_brings_back_meanwhile() {
-    tell(
-        |plan| plan.settings.grace = ms(30_000),
-        async |client| {
-            create(client).await;
-            client.await_index(NAME).await;
-            client.perform(NAME, remove(7)).await;
-            sleep(10 * MINUTE).await;
-            let copy = async |from: &str, to: &str| {
-                let body = json!({"copy_from_namespace": from});
-                client.manage("POST", format!("/v2/namespaces/{to}"), body).await;
-            };
-            let holding = |name| {
-                let folder = format!("namespaces/{name}/");
-                holding_row_7(client).iter().any(|key| key.starts_with(&folder))
-            };
-            copy(NAME, "branch").await;
-            assert!(holding("branch"));
-            client.perform(NAME, Operation::Purge).await;
-            sleep(ms(10_000)).await;
-            client.perform(NAME, Operation::Delete).await;
-            copy("branch", NAME).await;
-            assert_eq!(purge_status(client, NAME).await["is_purging"], true);
-            client.perform("branch", Operation::Purge).await;
-            sleep(30 * MINUTE).await;
-            assert_eq!(purge_status(client, NAME).await["is_purging"], false);
-            assert!(!holding(NAME));
-        },
-    );
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.settings.grace, plan.settings.purge_within) = (ms(30_000), 24 * HOUR);
+        let client = &Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        // The segment is too large to be merged for one deleted row.
+        client.perform(NAME, upsert(client, (0..120).chain([BALLAST_ID]), 0)).await;
+        client.await_index(NAME).await;
+        client.perform(NAME, remove(7)).await;
+        sleep(10 * MINUTE).await;
+        assert_eq!(client.insist(KEY, "branch", &copy()).await.0, Answer::Yes);
+        client.perform(NAME, Operation::Purge).await;
+        sleep(ms(10_000)).await;
+        client.perform(NAME, Operation::Delete).await;
+        let back = json!({"copy_from_namespace": "branch"});
+        client.manage("POST", format!("/v2/namespaces/{NAME}"), back).await;
+        assert_eq!(with_mark(client, "namespaces/branch/segments/", b"/0007").len(), 1);
+        assert_eq!(purge_status(client, NAME).await["is_purging"], true);
+        await_purge(client, NAME).await;
+        assert_eq!(holding_row_7(client), [""; 0]);
+    });
+    told.unwrap();
 }
