@@ -55,6 +55,18 @@ impl UnmatchedKeys {
         }
     }
 
+    /// Passes over those that the cluster in `source` once used. A rule stays right when its last namespace is deleted.
+    pub async fn without_former(mut self, source: &Bucket) -> Self {
+        for name in self.0.clone() {
+            if let Ok(key) = CustomerKey::new(name.as_str().into(), None)
+                && key_trial::was_tried(source, &key).await == Ok(true)
+            {
+                self.0.remove(&name);
+            }
+        }
+        self
+    }
+
     /// Fails if any is left.
     pub fn check(&self) -> Result<(), Error> {
         let Some(key) = self.0.first() else { return Ok(()) };

@@ -91,7 +91,7 @@ pub async fn take(
         )?;
         let is_original = is_original(source, archive, previous, &inventory).await;
         let (inventory, keys) = (Mutex::new(inventory), &TriedKeys::default());
-        let unmatched = &Mutex::new(UnmatchedKeys::of(rekeys));
+        let unmatched = Mutex::new(UnmatchedKeys::of(rekeys));
         let followed = previous.followed.as_ref().filter(|_| previous.source == source.location());
         let followed_until = followed.map(|it| it.until);
         let backup = Backup {
@@ -100,7 +100,7 @@ pub async fn take(
             succession: Succession { archive, previous, is_original, followed_until },
             transfers,
             rekeys,
-            unmatched,
+            unmatched: &unmatched,
             keys,
             inventory,
             findings: Mutex::default(),
@@ -137,7 +137,7 @@ pub async fn take(
             carried::check(archive, transfers, at_stake).await?;
             prune(&lock, &history, inventory, oldest, Some(began), &BTreeSet::new()).await
         };
-        let rekeyed = unmatched.lock().check();
+        let rekeyed = unmatched.into_inner().without_former(source).await.check();
         Ok(Taken { catalog, changed, failures, pruned: pruned.await, is_noted, rekeyed })
     };
     locked(archive, transfers.uploads.clone(), work).await

@@ -28,9 +28,18 @@ pub fn fingerprint(key: &CustomerKey) -> u128 {
     u128::from_be_bytes(*digest(&SHA256, &encoded).as_ref().first_chunk().expect("it has 32 bytes"))
 }
 
+fn path(key: &CustomerKey) -> String {
+    format!("{KEY_TRIALS}{:032x}", fingerprint(key))
+}
+
+/// Whether the store has ever taken a trial under `key`. It needs no right to use that.
+pub async fn was_tried(bucket: &Bucket, key: &CustomerKey) -> Result<bool, Error> {
+    Ok(!bucket.list(&path(key), None, 1).await.map_err(unreachable)?.is_empty())
+}
+
 /// Writes a tiny object under `key`, and reads it back, which takes another permission.
 pub async fn try_key(bucket: &Bucket, key: &Arc<CustomerKey>) -> Result<(), Error> {
-    let path = format!("{KEY_TRIALS}{:032x}", fingerprint(key));
+    let path = path(key);
     let encrypting = bucket.encrypting(&Some(key.clone()))?;
     encrypting.put(&path, envelope::encode(&Trial {})).await.map_err(unreachable)?;
     bucket.get(&path).await.map(drop).map_err(unreachable)

@@ -14,6 +14,7 @@ mod audit;
 mod follower;
 mod round;
 mod scan;
+mod unchanged;
 mod visits;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -12,13 +12,12 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::follower::{Event, Follower};
-use crate::capture::read_head;
+use super::unchanged::unchanged_line;
 use crate::catalog::{Catalog, Line};
-use crate::image::Image;
 use crate::inventory::{Folder, Inventory};
 use crate::lock::Lock;
 use crate::passes::{MAX_PASSES, may_be_collected};
-use crate::rekeying::{TriedKeys, UnmatchedKeys, rekey};
+use crate::rekeying::{TriedKeys, UnmatchedKeys};
 use crate::removal::Inherited;
 use crate::succession::Succession;
 use crate::take::Backup;
@@ -53,18 +52,6 @@ impl Visitor<'_> {
         Folder::list_without(&self.lock.archive.bucket, name, &self.inherited.doomed).await
     }
 
-    /// Its line, if a closed head shows by itself that this still holds. That takes no listing, and is true of most
-    /// of the namespaces that are visited only because a node fell silent while they had a marker.
-    async fn unchanged_line(&self, name: &Name, succession: &Succession<'_>) -> Option<Line> {
-        let line = succession.previous.namespaces.get(name)?;
-        let head = read_head(self.follower.source, name).await.ok()??.head;
-        let contents = head.contents.clone().filter(|_| !head.has_open_log())?;
-        let mut image = Image::new(name, &head, contents, &[]);
-        image.stored_under = rekey(self.follower.rekeys, &image.stored_under);
-        let holds = image.encode().0 == line.image && succession.is_same_cluster(name, &head, true);
-        holds.then_some(Line { carried_from: None, ..*line })
-    }
-
     /// The `previous` catalog has only this name. If it `is_doubted`, nothing is taken on trust.
     async fn visit(
         &self,
@@ -76,7 +63,10 @@ impl Visitor<'_> {
         let Follower { source, archive, transfers, rekeys, .. } = *self.follower;
         let is_original = self.is_original;
         let succession = Succession { archive, previous: &previous, is_original, followed_until };
-        if !is_doubted && let Some(line) = self.unchanged_line(&name, &succession).await {
+        if !is_doubted
+            && let Some(line) =
+                unchanged_line(self.follower, (&name, folder.as_ref()), &succession).await
+        {
             return Visited { name, line: Ok(Some(line)), folder, may_expire: true };
         }
         let listed = match folder.filter(|_| !is_doubted) {

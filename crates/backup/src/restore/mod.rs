@@ -10,6 +10,7 @@ pub(crate) mod job;
 mod noting;
 mod upload;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ use freshet_storage::log::read_entries;
 use freshet_storage::paths;
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::{put_marker, put_reminder};
+use parking_lot::Mutex;
 
 use self::noting::Noting;
 use self::upload::{Upload, delete_leftovers, may_have_leftovers};
@@ -78,6 +80,14 @@ pub struct Restorer<'a> {
     pub rekeys: &'a [Rekey],
 }
 
+/// What the passes of one run share.
+struct Run<'a> {
+    keys: TriedKeys,
+    noting: Noting<'a>,
+    /// The names that it has tried to fill. A later pass that finds one filled has found its own work.
+    tried: Mutex<BTreeSet<Name>>,
+}
+
 /// Whether this `restore` may fill the name. Its swap may have been saved unheard, and the namespace been deleted since.
 fn is_free(head: &Head, restore: u64) -> bool {
     head.contents.is_none() && !head.restores.contains(restore)
@@ -120,20 +130,20 @@ impl Restorer<'_> {
         rename: impl Fn(&Name) -> Name,
     ) -> Result<Vec<Result<Restored, Error>>, Error> {
         self.check_features(BASELINE).await?;
-        let keys = &TriedKeys::default();
         let newest_backup = self.archive.time_at(None).await?;
         let noting = Noting::new(&self.archive.host, self.bucket);
+        let run = Run { keys: TriedKeys::default(), noting, tried: Mutex::default() };
         let restore = |name, image| {
             self.restore_one(
                 Restore { id, image, newest_backup, stamp: None },
-                (keys, &noting),
+                &run,
                 name,
                 rename(name),
             )
         };
         let results =
             passes::run(self.transfers, lines, |(name, it)| restore(name, it.image)).await;
-        noting.finish().await;
+        run.noting.finish().await;
         Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 
@@ -149,7 +159,7 @@ impl Restorer<'_> {
     async fn restore_one(
         &self,
         record @ Restore { id: restore, image: id, .. }: Restore,
-        (keys, noting): (&TriedKeys, &Noting<'_>),
+        Run { keys, noting, tried }: &Run<'_>,
         from: &Name,
         name: Name,
     ) -> Result<Restored, Error> {
@@ -173,8 +183,7 @@ impl Restorer<'_> {
             head::reserve(head, bucket.time_of_day());
             Ok(())
         };
-        let (mut head, mut outcome) =
-            (self.change_if_free(name, restore, reserve).await?, Restored::Earlier);
+        let mut head = self.change_if_free(name, restore, reserve).await?;
         if let Some(epoch) =
             head.restore_points.reserved_epoch().filter(|_| is_free(&head, restore))
         {
@@ -216,12 +225,12 @@ impl Restorer<'_> {
                 head.restores.add(Restore { stamp: Some(head.stamp()), ..record });
                 Ok(())
             };
+            tried.lock().insert(name.clone());
             let filling = Box::pin(self.change_if_free(name, restore, fill));
             head = match tracks_changes {
                 true => noting.around((name, epoch), filling).await?,
                 false => filling.await?,
             };
-            outcome = Restored::Now;
             // The swap itself may have outlasted the reminder.
             self.remind(name, epoch, wait_ms, due).await?;
             if may_have_leftovers(&head, epoch, &restored.contents) {
@@ -250,7 +259,7 @@ impl Restorer<'_> {
                 "an earlier run restored it under another key. Delete it, and restore it again"
             );
         }
-        Ok(outcome)
+        Ok(if tried.lock().contains(name) { Restored::Now } else { Restored::Earlier })
     }
 
     /// The name as it is, without the last entries of its log if they hold only receipts, as of refused writes.

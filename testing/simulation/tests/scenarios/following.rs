@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use freshet_backup::{
     Archive, Event, Follower, Job, Options, Request, Restorer, Selection, Transfers,
 };
-use freshet_bucket::{Bucket, StoreError};
+use freshet_bucket::{Bucket, MemoryStore, StoreError};
 use freshet_model::Name;
 use freshet_model::request::format_datetime;
 use freshet_storage::list::list_all;
@@ -458,6 +458,79 @@ fn the_daily_visit_passes_over_deleted_names() {
                 read.contains(&"heads/tenant".into())
                     && !read.iter().any(|it| it.contains("gone-"))
             );
+        },
+    );
+}
+
+#[test]
+fn after_a_loss_an_open_namespace_that_has_not_changed_is_not_listed() {
+    tell_once(
+        |plan| (plan.nodes, plan.indexers) = (1, 0),
+        async |client| {
+            let fleet = &client.fleet;
+            let host = world::Computer::new(&fleet.world, "backup", Default::default()).host();
+            let archive = Archive {
+                host: host.clone(),
+                bucket: Bucket::new(host.clone(), Arc::new(MemoryStore::new())),
+            };
+            let site = (archive, fleet.world.bucket(INDEXER, &host), Transfers::new(host, 4 << 20));
+            follow(&site, None, async {
+                sleep(ms(20_000)).await;
+                client.perform("open", upsert(client, [0], 0)).await;
+                create(client).await;
+                sleep(ms(25_000)).await;
+                client.perform(NAME, remove(1)).await;
+                sleep(ms(7_000)).await;
+                client.perform(NAME, remove(2)).await;
+                fleet.kill(0);
+                fleet.world.storage.take_requests();
+                sleep(ms(45_000)).await;
+            })
+            .await;
+            let read =
+                Vec::from_iter(fleet.world.storage.take_requests().into_iter().map(|it| it.key));
+            assert!(
+                read.contains(&"heads/open".into()) && !read.contains(&"namespaces/open/".into())
+            );
+            fleet.start(0);
+            fleet.settle().await;
+            check_latest(client, 0, site).await;
+        },
+    );
+}
+
+#[test]
+fn a_rule_for_a_key_stays_right_when_the_last_namespace_under_it_is_deleted() {
+    tell_once(
+        |_| {},
+        async |client| {
+            let encryption = json!({"mode": "customer-managed", "key_name": "acme"});
+            let body = json!({"upsert_rows": [{"id": 1}], "encryption": encryption});
+            client.manage("POST", "/v2/namespaces/keyed".into(), body).await;
+            client.manage("DELETE", "/v2/namespaces/keyed".into(), Value::Null).await;
+            let (archive, source, transfers) = &archive_on(client, 0);
+            for (rule, is_right) in [("acme=default", true), ("amce=default", false)] {
+                let options = Options { rekeys: vec![rule.parse().unwrap()], ..Options::default() };
+                let taken = freshet_backup::take(source, archive, transfers, &options).await;
+                assert_eq!(taken.unwrap().rekeyed.is_ok(), is_right);
+            }
+        },
+    );
+}
+
+#[test]
+fn a_restore_that_needs_a_second_pass_does_not_take_its_own_work_for_an_earlier_ones() {
+    tell_once(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let (operator, storage) = (Operator::new(client), &client.fleet.world.storage);
+            let lines = operator.back_up().await;
+            // The floor comes after the swap.
+            storage.refuse_writes_under(Some("floors/restored"));
+            let end = sleep(ms(25_000)).map(|()| storage.refuse_writes_under(None));
+            let (restored, ()) = futures::join!(operator.restore(client, &lines), end);
+            assert_eq!(restored, freshet_backup::Restored::Now);
         },
     );
 }
