@@ -102,6 +102,7 @@ fn declaration() -> Value {
         ("filterable", boolean(), "Whether queries may filter and order on the attribute."),
         ("ann", either(&[boolean(), ann]), "Required to declare a vector. A namespace may have up to 8."),
         ("sparse_knn", either(&[sparse_knn(), with(boolean(), "const", false)]), "For the type `{}f16`: enables `SparseKNN`."),
+        ("model", string(), "For a vector: the model that has made its values. No other may fill it."),
         ("nullable", boolean(), "For a vector: documents may lack it, patches may set it, and it may be added later."),
         ("full_text_search", text_search, "Enables `BM25` and the token filters. For a new attribute, it makes `filterable` default to false."),
         ("glob", boolean(), "Enables `Glob` and `IGlob` even if it is not filterable, and likewise."),
@@ -290,7 +291,7 @@ fn batch() -> Value {
 fn copy_source() -> Value {
     object(&["source_namespace"], [
         ("source_namespace", named("Name"), "The namespace to copy."),
-        ("as_of", with(string(), "format", "date-time"), "Leaves out every later change."),
+        ("as_of", either(&[with(string(), "format", "date-time"), unsigned()]), "Leaves out every later change. A number is milliseconds since 1970."),
         ("dest_encryption", named("Encryption"), "At rest."),
     ])
 }

@@ -1,6 +1,6 @@
 //! Records gathered into batches. A batch names each id once: a later row replaces an earlier.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
 
@@ -9,9 +9,9 @@ use serde_json::Value;
 use serde_json::value::to_raw_value;
 use uuid::Uuid;
 
-use super::preamble::overlay;
 use super::types::Types;
-use crate::source::{Declarations, Record, SCHEMA_KEY};
+use crate::declarations::{meanings, overlay};
+use crate::source::{Declarations, METRIC_KEY, NO_VECTOR, Record, SCHEMA_KEY};
 
 /// Bounds the node's work for one request when rows are tiny.
 const MAX_BATCH_ROWS: usize = 10_000;
@@ -26,10 +26,13 @@ const MAX_REMEMBERED_IDS: usize = 1_000_000;
 pub(super) struct Batch {
     /// Which ones, counting from zero.
     pub span: Range<u64>,
-    /// The schema line that came just before them, and the types of their empty arrays.
+    /// The schema line that came just before them, and the types of their nested lists.
     pub schema: Option<Declarations>,
+    /// See [`METRIC_KEY`].
+    pub dropped_metric: Option<String>,
     /// Whether some column gets its type from them.
     pub gives_type: bool,
+    may_type_an_array: bool,
     /// How many of them are known to have the id of an earlier row, in any batch.
     pub repeats: u64,
     /// Each as a JSON object.
@@ -49,15 +52,7 @@ impl Batch {
         self.places.keys().any(|id| other.places.contains_key(id))
     }
 
-    fn push(&mut self, record: &Record, has_uuid_ids: bool, seen: &mut SeenIds) -> Result<()> {
-        let id = record.get("id").with_context(|| {
-            let names = Vec::from_iter(record.keys().take(MAX_NAMED_COLUMNS).map(String::as_str));
-            format!("it has no id: give --id-column or --first-id; it has `{}`", names.join("`, `"))
-        })?;
-        // Parsed, because one string can be escaped in several ways, and one UUID spelled in several.
-        let id = serde_json::from_str::<Value>(id.get())?;
-        let uuid = id.as_str().filter(|_| has_uuid_ids).and_then(|it| Uuid::try_parse(it).ok());
-        let id = uuid.map_or_else(|| id.to_string(), |uuid| uuid.to_string());
+    fn push(&mut self, id: String, record: &Record, seen: &mut SeenIds) -> Result<()> {
         let bytes: usize = record.iter().map(|(name, it)| name.len() + it.get().len() + 4).sum();
         let mut row = String::with_capacity(bytes + 1);
         for (name, value) in record {
@@ -78,6 +73,18 @@ impl Batch {
     fn is_blank(&self) -> bool {
         self.rows.is_empty() && self.schema.is_none()
     }
+}
+
+/// The same text for every spelling of the id of `record`.
+fn id_of(record: &Record, has_uuid_ids: bool) -> Result<String> {
+    let id = record.get("id").with_context(|| {
+        let names = Vec::from_iter(record.keys().take(MAX_NAMED_COLUMNS).map(String::as_str));
+        format!("it has no id: give --id-column or --first-id; it has `{}`", names.join("`, `"))
+    })?;
+    // Parsed, because one string can be escaped in several ways, and one UUID spelled in several.
+    let id = serde_json::from_str::<Value>(id.get())?;
+    let uuid = id.as_str().filter(|_| has_uuid_ids).and_then(|it| Uuid::try_parse(it).ok());
+    Ok(uuid.map_or_else(|| id.to_string(), |uuid| uuid.to_string()))
 }
 
 /// The hashes of an import's first ids.
@@ -142,37 +149,49 @@ pub(super) struct Batcher {
     open: Batch,
     seen: SeenIds,
     pub types: Types,
+    /// The vectors for which a row's [`NO_VECTOR`] is not sent: the namespace is to fill them, or no model makes them.
+    pub unmarked: BTreeSet<String>,
 }
 
 impl Batcher {
     pub fn new(ids: Ids, most_bytes: u64, skipped_rows: u64) -> Self {
-        let (open, seen, types) = Default::default();
-        Self { ids, most_bytes, skipped_rows, open, seen, types }
+        let (open, seen, types, unmarked) = Default::default();
+        Self { ids, most_bytes, skipped_rows, open, seen, types, unmarked }
     }
 
     /// Takes the file's next record. Gives the batch that it closes, if any.
     pub fn add(&mut self, mut record: Record) -> Result<Option<Batch>> {
         if let Some(schema) = record.remove(SCHEMA_KEY) {
+            let metric = record.remove(METRIC_KEY).map(|it| serde_json::from_str(it.get()));
             ensure!(record.is_empty(), "a line with `{SCHEMA_KEY}` may hold nothing else");
             let closed = self.close()?;
             let schema = serde_json::from_str(schema.get()).context("in a schema line")?;
+            self.unmarked
+                .extend(meanings(&schema).filter(|it| it.model.is_some()).map(|it| it.name));
             self.types.declare(self.open.schema.insert(schema));
+            self.open.dropped_metric = metric.transpose()?;
             return Ok(closed);
         }
         let number = self.open.span.end;
-        self.open.span.end += 1;
         if number < self.skipped_rows {
-            self.open.span.start += 1;
+            self.open.span = number + 1..number + 1;
             return Ok(None);
         }
-        let pushed = self
-            .ids
-            .give(&mut record, number)
-            .and_then(|()| self.open.push(&record, self.types.has_uuid_ids, &mut self.seen));
-        pushed.with_context(|| format!("row {}", number + 1))?;
-        self.open.gives_type |= self.types.note(&record, number + 1);
+        record.retain(|name, value| value.get() != NO_VECTOR || !self.unmarked.contains(name));
+        let id = self.ids.give(&mut record, number);
+        let id = id.and_then(|()| id_of(&record, self.types.has_uuid_ids));
+        let id = id.with_context(|| format!("row {}", number + 1))?;
+        // The row that shows an array's type must reach the node, or the empty arrays after it would have none.
+        let must_wait = self.open.may_type_an_array && self.open.places.contains_key(&id);
+        let closed = if must_wait { self.close()? } else { None };
+        self.open.span.end += 1;
+        self.open.push(id, &record, &mut self.seen)?;
+        if self.types.note(&record, number + 1) {
+            self.open.gives_type = true;
+            self.open.may_type_an_array |= record.values().any(|it| it.get().starts_with('['));
+        }
         let full = self.open.bytes >= self.most_bytes || self.open.rows.len() >= MAX_BATCH_ROWS;
-        if full { self.close() } else { Ok(None) }
+        if full && closed.is_none() { self.close() } else { Ok(closed) }
     }
 
     /// What has been gathered, if anything.

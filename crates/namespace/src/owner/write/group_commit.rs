@@ -24,6 +24,7 @@ use super::queue::{Content, MAX_WAITING_BATCHES, Queue, Reply, Submission, Targe
 use super::resolve::{Resolution, Resolved};
 use super::sequencer::{Candidate, Sequencer};
 use crate::failure::no_longer_owner;
+use crate::owner::backlog::check_drive;
 use crate::owner::collect::Collector;
 use crate::owner::saved_receipts::{Salvage, load_receipts, save_receipts};
 use crate::owner::tenure::Tenure;
@@ -419,6 +420,9 @@ impl GroupCommit {
             let is_awaited = !reply.is_closed() && submission.ticket.take();
             is_awaited.then_some(()).ok_or_else(|| unavailable("the write was held for too long"))
         };
+        let added_bytes = candidate.resolved.added_bytes();
+        let confirm =
+            || added_bytes.map_or(Ok(()), |it| check_drive(context, it)).and_then(|()| confirm());
         // A receipt that lists ids may be larger than the whole pool, so it is reserved before it exists.
         let id_bytes = listed_id_bytes(&candidate.resolved.outcome) as u64;
         if id_bytes > 0 && matches!(candidate.identity, Identity::Keyed { .. }) {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
-use freshet_governor::{Governor, Pool, Reservation, Tenant, hold, spend, within};
+use freshet_governor::{Governor, Pool, Reservation, Scratch, Tenant, hold, spend, within};
 use freshet_host::{Lane, Share};
+use freshet_model::request::Doubts;
 use freshet_model::request::{check_row_arrays, check_row_text};
 use freshet_model::{
     Affected, Batch, Condition, Derivations, Document, Error, Filter, Guard, Id, Patch, ScalarType,
@@ -45,12 +46,20 @@ pub(super) struct Resolved {
     pub outcome: WriteOutcome,
 }
 
+impl Resolved {
+    /// Its size, unless it only deletes.
+    pub fn added_bytes(&self) -> Option<u64> {
+        self.writes.values().any(Option::is_some).then_some(self.outcome.logical_bytes)
+    }
+}
+
 /// Whether the batch's effect depends on the stored documents.
 pub(super) fn reads_documents(batch: &Batch) -> bool {
     batch.delete_by_filter.is_some()
         || batch.patch_by_filter.is_some()
         || !batch.guards.is_empty()
         || !batch.patches.is_empty()
+        || !batch.brought.is_empty()
         || batch.upsert_condition.is_some()
         || batch.delete_condition.is_some()
 }
@@ -310,12 +319,26 @@ impl Resolver<'_> {
         {
             return self.patch_some(selection, patch, tested);
         }
-        let stored = self.documents(&ids)?.into_iter().flatten();
-        let patched = Vec::from_iter(stored.map(|it| patch.apply(it, &self.batch.schema)));
-        let bytes = patched.iter().map(|it| self.size(&it.id, Some(it))).sum();
-        if selection.allow_partial && self.is_too_much_for_a_part(bytes) {
-            return self.patch_some(selection, patch, tested);
+        let schema = &self.batch.schema;
+        let mut rows =
+            self.documents(&ids)?.into_iter().flatten().map(|it| patch.apply(it, schema));
+        if !selection.allow_partial {
+            return rows.try_for_each(|it| self.write(Kind::Patch, it.id.clone(), Some(it)));
         }
+        // Each row gets its own copy of the patch, so each is counted before the next is made.
+        let (mut patched, mut bytes, mut memory) = (Vec::new(), 0, Scratch::default());
+        while let Some(row) = rows.next() {
+            let row_bytes = self.size(&row.id, Some(&row));
+            spend(row_bytes);
+            memory.grow(row.resident_bytes());
+            bytes += row_bytes;
+            if self.is_too_much_for_a_part(bytes) {
+                drop((rows, patched, memory));
+                return self.patch_some(selection, patch, tested);
+            }
+            patched.push(row);
+        }
+        drop(memory);
         patched.into_iter().try_for_each(|it| self.write(Kind::Patch, it.id.clone(), Some(it)))
     }
 
@@ -340,7 +363,7 @@ impl Resolver<'_> {
             if !self.fits(selection, self.size(&patched.id, Some(&patched))) {
                 break;
             }
-            has_advanced |= patched != document;
+            has_advanced |= patched.differs_from(&document, &self.batch.schema);
             self.write(Kind::Patch, patched.id.clone(), Some(patched))?;
         }
         if self.outcome.rows_remaining && !has_advanced {
@@ -378,7 +401,8 @@ impl Resolver<'_> {
         let Batch { upserts, patches, deletes, .. } = self.batch;
         let Batch { upsert_condition, patch_condition, delete_condition, .. } = self.batch;
         // One look-up for all three lists, so that a cold batch fetches its blocks together.
-        let upsert_ids = upserts.iter().map(|row| &row.id).filter(|_| upsert_condition.is_some());
+        let reads_upserted = upsert_condition.is_some() || !self.batch.brought.is_empty();
+        let upsert_ids = upserts.iter().map(|row| &row.id).filter(|_| reads_upserted);
         let delete_ids = deletes.iter().filter(|_| delete_condition.is_some());
         let ids = upsert_ids.chain(patches.iter().map(|(id, _)| id)).chain(delete_ids);
         let mut found = self.documents(&ids.cloned().collect::<Vec<_>>())?.into_iter();
@@ -387,12 +411,13 @@ impl Resolver<'_> {
         let holds = |condition: &Condition, old: &Document, new: Option<&Document>| {
             condition.decide(old, new).map_err(Unresolved::Refused)
         };
+        let mut doubts = Doubts::about(self.batch);
         for row in upserts {
-            if let Some(condition) = upsert_condition
-                && let Some(old) = stored()
-                && !holds(condition, &old, Some(row))?
-            {
-                continue;
+            if let Some(old) = reads_upserted.then(&mut stored).flatten() {
+                if !upsert_condition.as_ref().map_or(Ok(true), |it| holds(it, &old, Some(row)))? {
+                    continue;
+                }
+                doubts.compare(&old, row)?;
             }
             self.write(Kind::Upsert, row.id.clone(), Some(row.clone()))?;
         }
@@ -403,8 +428,12 @@ impl Resolver<'_> {
             {
                 continue;
             }
-            self.write(Kind::Patch, id.clone(), Some(patch.apply(old, &self.batch.schema)))?;
+            let before = (!self.batch.brought.is_empty()).then(|| old.clone());
+            let patched = patch.apply(old, &self.batch.schema);
+            before.map(|old| doubts.compare(&old, &patched)).transpose()?;
+            self.write(Kind::Patch, id.clone(), Some(patched))?;
         }
+        doubts.settle()?;
         for id in deletes {
             if let Some(condition) = delete_condition
                 && !stored().map_or(Ok(false), |old| holds(condition, &old, None))?
