@@ -79,10 +79,11 @@ pub(crate) async fn change_head(
 ) -> Result<(), Error> {
     keep_what_is_wanted(tenure, &saved.head, &mut head)?;
     outputs.into_iter().for_each(Output::keep);
-    let (old, is_publish) = (saved.head.clone(), matches!(update, Update::Publish(_)));
+    let old = saved.head.clone();
     tenure.swap_head(saved, head).await?;
 
     // Commits may have gone on during the swap. From here they wait, but queries do not.
+    let is_publish = matches!(update, Update::Publish(_));
     let applied = tenure.replica.apply(update, Some(&saved.head)).await;
     let Superseded { documents, entries } = applied.inspect_err(|_| tenure.end(Ending::Untidy))?;
     if let Ok(current @ (Documents::Absent | Documents::Live(_))) = tenure.replica.documents() {
