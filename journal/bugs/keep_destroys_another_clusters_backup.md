@@ -26,6 +26,4 @@ A namespace that is lost for good, removed by hand, or left out of a restore on 
 
 A cluster's id in the catalog. Adopting a bucket changes it, and it says nothing of a cluster that is half restored.
 
-## What it does not cover
-
-An old copy of the bucket has the same origins, so its namespaces pass for the later ones. Only those that it lacks are noticed.
+An old copy of the bucket has the same origins, and [was dealt with later](old_copy_destroys_newer_backups.md).

@@ -6,9 +6,11 @@ use freshet_format::envelope::Stored;
 use freshet_format::{Feature, ObjectId};
 use freshet_model::{Error, Name, refuse};
 use freshet_storage::changes::CLOCK_MARGIN_MS;
-use freshet_storage::features::FORMAT_8;
+use freshet_storage::features::{FORMAT_8, FORMAT_9};
 use freshet_storage::head::Generation;
 use serde::{Deserialize, Serialize};
+
+use crate::descent::Place;
 
 /// One backup. Times are in milliseconds since 1970, as far as the cluster's store can tell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,12 +58,15 @@ impl Followed {
 impl Stored for Catalog {
     const MAGIC: [u8; 4] = *b"FRBC";
     const IS_REWRITTEN: bool = true;
-    const FEATURES: &[Feature] = &[FORMAT_8];
+    const FEATURES: &[Feature] = &[FORMAT_8, FORMAT_9];
 
     /// An older build would take a tenant's full name for damage, and might remove the catalog.
     fn required_features(&self) -> Vec<Feature> {
         let has_tenants = self.namespaces.keys().any(|it| it.tenant().is_some());
-        Vec::from_iter((has_tenants || self.followed.is_some()).then_some(FORMAT_8))
+        let has_places =
+            self.namespaces.values().any(|it| it.head.is_some_and(|it| it.place.is_some()));
+        let format_8 = (has_tenants || self.followed.is_some()).then_some(FORMAT_8);
+        format_8.into_iter().chain(has_places.then_some(FORMAT_9)).collect()
     }
 }
 
@@ -98,6 +103,9 @@ impl Line {
 pub(crate) struct HeadMark {
     pub origin: Option<u64>,
     pub generation: Generation,
+    /// Tells them from an old copy's heads too. It needs `format-9`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub place: Option<Place>,
 }
 
 /// The namespaces that a command is about. With neither names nor a prefix, that is all of them.

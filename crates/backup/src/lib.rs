@@ -13,6 +13,7 @@ mod archive;
 mod capture;
 mod carried;
 mod catalog;
+mod descent;
 mod erase;
 mod follow;
 mod history;

@@ -19,6 +19,7 @@ use futures::{StreamExt, stream};
 use crate::archive::Archive;
 use crate::capture::{Captured, capture};
 use crate::catalog::{Catalog, HeadMark, Line};
+use crate::descent::image_rules_out;
 use crate::image::{File, Image};
 use crate::inventory::{Folder, Inventory};
 
@@ -79,7 +80,10 @@ impl Succession<'_> {
         present: Option<&Image>,
     ) -> Result<(), Error> {
         let Some(line) = self.previous.namespaces.get(name) else { return Ok(()) };
-        if head.is_some_and(|head| self.is_same_cluster(name, head, present.is_some())) {
+        let ours = head.filter(|head| self.is_same_cluster(name, head, present.is_some()));
+        if let Some(head) = ours
+            && !self.is_from_old_copy((name, folder), line, head, present).await?
+        {
             return Ok(());
         }
         let advice = "Restore it, or give it up with `freshet backups erase`";
@@ -100,6 +104,11 @@ impl Succession<'_> {
             // An earlier build left no mark in a line, and no record of a restore in a head.
             None => line.origin().is_none(),
         };
+        if ours.is_some() && !is_up_to_date {
+            refuse!(
+                "the backups have a later state of it, as if this bucket were an old copy. {advice}"
+            );
+        }
         if !self.is_same_namespace((name, folder), line, head, present).await? {
             refuse!(
                 "the cluster never had the namespace that the backups hold under this name. {advice}"
@@ -113,11 +122,35 @@ impl Succession<'_> {
         Ok(())
     }
 
+    /// Whether `head`, which has the origin of the `line`, lacks something of that.
+    async fn is_from_old_copy(
+        &self,
+        (name, folder): (&Name, &Folder),
+        line: &Line,
+        head: &Head,
+        present: Option<&Image>,
+    ) -> Result<bool, Error> {
+        let is_as_archived = present.is_some_and(|it| it.encode().0 == line.image);
+        let Some(mark) = line.head.filter(|it| it.origin.is_some() && !is_as_archived) else {
+            return Ok(false);
+        };
+        match (mark.place, present) {
+            (Some(place), _) => Ok(place.rules_out(head, present, line.is_unsettled)),
+            (None, Some(present)) if head.generation == mark.generation => {
+                match self.archive.image(name, folder, line.image).await {
+                    Err(Error::Damaged(_)) => Ok(false),
+                    archived => Ok(image_rules_out(&archived?, head, present, line.is_unsettled)),
+                }
+            }
+            (None, _) => Ok(head.generation < mark.generation),
+        }
+    }
+
     /// Whether the `head` alone shows that it comes after the one that was backed up.
     pub fn is_same_cluster(&self, name: &Name, head: &Head, exists: bool) -> bool {
         match self.previous.namespaces.get(name).and_then(|line| line.head) {
             // An old copy of the cluster has the same origin, and may be from before the namespace's creation.
-            Some(HeadMark { origin: origin @ Some(_), generation }) => {
+            Some(HeadMark { origin: origin @ Some(_), generation, .. }) => {
                 origin == head.origin && (exists || head.generation > generation)
             }
             // A name that has only ever been created cannot have succeeded anything.

@@ -27,6 +27,7 @@ use crate::archive::Archive;
 use crate::capture::{Captured, capture, read_head};
 use crate::carried::{self, AtStake};
 use crate::catalog::{Catalog, HeadMark, Line, Selection};
+use crate::descent::Place;
 use crate::image::{File, Image, check_segment, decode_entry};
 use crate::inventory::{self, Inventory, list_in_ranges};
 use crate::layout::{self, CATALOGS, catalog_key, parse_catalog_key};
@@ -77,7 +78,7 @@ pub async fn take(
     transfers: &Transfers,
     Options { selection, keep, rekeys }: &Options,
 ) -> Result<Taken, Error> {
-    read_known_roster(source).await?;
+    let marks_places = read_known_roster(source).await?.is_on(features::FORMAT_9);
     // The store has now told its time. A clock that is ahead must not make `--keep` remove more.
     let began = source.time_of_day();
     let work = |lock: Arc<Lock>| async move {
@@ -99,6 +100,7 @@ pub async fn take(
             lock: &lock,
             succession: Succession { archive, previous, is_original, followed_until },
             transfers,
+            marks_places,
             rekeys,
             unmatched: &unmatched,
             keys,
@@ -210,6 +212,8 @@ pub(crate) struct Backup<'a> {
     pub lock: &'a Arc<Lock>,
     pub succession: Succession<'a>,
     pub transfers: &'a Transfers,
+    /// Whether lines may have a [`Place`].
+    pub marks_places: bool,
     pub rekeys: &'a [Rekey],
     pub unmatched: &'a Mutex<UnmatchedKeys>,
     pub keys: &'a TriedKeys,
@@ -237,7 +241,8 @@ impl Backup<'_> {
         let Some((head, image)) = head.zip(image) else { return Ok(None) };
         let (id, body) = image.encode();
         let (file, bytes) = (File::Image(id), body.len() as u64);
-        let mark = HeadMark { origin: head.origin, generation: head.generation };
+        let place = Place::of(&head, Some(&image)).filter(|_| self.marks_places);
+        let mark = HeadMark { origin: head.origin, generation: head.generation, place };
         if image.files().chain([(file, bytes)]).any(|(file, bytes)| self.lacks(name, file, bytes)) {
             let to = self.keys.encrypting(&archive.bucket, &image.stored_under).await?;
             // The image goes first. If no catalog comes to name it, it leads pruning to whatever was copied for it.

@@ -101,8 +101,8 @@ impl Follower<'_> {
         };
         let is_ours = latest.source == self.source.location();
         let start = latest.followed.as_ref().filter(|_| is_ours).unwrap_or(start).clone();
-        let keys = Default::default();
-        let visitor = Visitor { follower: self, lock, inherited, is_original, keys };
+        let (keys, marks_places) = Default::default();
+        let visitor = Visitor { follower: self, lock, inherited, is_original, marks_places, keys };
         Rounds::new(&visitor, history, start, prunes_from).run().await
     }
 }

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_format::envelope;
 use freshet_host::Instant;
 use freshet_model::{Error, Name};
 use freshet_storage::changes::{self, CLOCK_MARGIN_MS, Cursor};
+use freshet_storage::features::FORMAT_9;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
 
@@ -170,11 +172,13 @@ impl<'a> Rounds<'a> {
     }
 
     async fn find_changes(&mut self) -> Result<(), Error> {
-        let Follower { source, archive, .. } = *self.visitor.follower;
+        let visitor = self.visitor;
+        let Follower { source, archive, .. } = *visitor.follower;
         let (cursor, since) = (self.cursor.clone(), self.cursor.until());
         let poll = async {
             // A bucket that has been emptied must not pass for one in which nothing changes.
-            read_known_roster(source).await?;
+            let roster = read_known_roster(source).await?;
+            visitor.marks_places.store(roster.is_on(FORMAT_9), Relaxed);
             cursor.step(&archive.host, source).await
         };
         let (found, cursor) = self.beside(poll).await?;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_host::{Backoff, Instant};
@@ -35,6 +36,8 @@ pub(super) struct Visitor<'a> {
     pub lock: Arc<Lock>,
     pub inherited: Inherited,
     pub is_original: bool,
+    /// See [`Backup::marks_places`]. It is as the last roster said.
+    pub marks_places: AtomicBool,
     pub keys: TriedKeys,
 }
 
@@ -84,6 +87,7 @@ impl Visitor<'_> {
             lock: &self.lock,
             succession,
             transfers,
+            marks_places: self.marks_places.load(Relaxed),
             rekeys,
             unmatched: &Mutex::new(UnmatchedKeys::of(&[])),
             keys: &self.keys,

@@ -142,7 +142,7 @@ impl Claims {
     }
 
     /// Whether a later owner found the log to end before `end`.
-    pub(crate) fn rule_out(&self, end: Position) -> bool {
+    pub fn rule_out(&self, end: Position) -> bool {
         let mut later = self.0.iter().filter(|claim| claim.epoch > end.epoch);
         end.slot.0 > 0 && later.find_map(|it| it.inherited_end).is_some_and(|found| found < end)
     }

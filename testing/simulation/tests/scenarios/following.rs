@@ -20,7 +20,7 @@ use super::*;
 type Site = (Archive, Bucket, Transfers);
 
 /// Tells a long `story` under one seed.
-fn tell_once(adjust: impl Fn(&mut Plan), story: impl AsyncFnOnce(&Client)) {
+pub(super) fn tell_once(adjust: impl Fn(&mut Plan), story: impl AsyncFnOnce(&Client)) {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
         adjust(&mut plan);
@@ -32,7 +32,11 @@ fn tell_once(adjust: impl Fn(&mut Plan), story: impl AsyncFnOnce(&Client)) {
 }
 
 /// Runs `story` while a backup follows, whatever that reports.
-async fn follow<T>(site: &Site, keep: Option<Duration>, story: impl Future<Output = T>) -> T {
+pub(super) async fn follow<T>(
+    site: &Site,
+    keep: Option<Duration>,
+    story: impl Future<Output = T>,
+) -> T {
     let ((archive, source, transfers), report) = (site, &|_: Event<'_>| {});
     let follower = Follower { source, archive, transfers, keep, rekeys: &[], report };
     tokio::select! {

@@ -3,6 +3,7 @@
 
 mod absences;
 mod background_copies;
+mod backup_histories;
 mod backup_purges;
 mod backup_races;
 mod backup_stores;
