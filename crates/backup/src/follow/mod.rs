@@ -25,15 +25,16 @@ use std::time::Duration;
 use freshet_model::{Error, refuse};
 use freshet_storage::changes::CLOCK_MARGIN_MS;
 use freshet_storage::features::FORMAT_8;
+use parking_lot::Mutex;
 
 pub use self::follower::{Event, Follower};
 use self::round::Rounds;
 use self::visits::Visitor;
-use crate::catalog::Followed;
+use crate::catalog::{Catalog, Followed};
 use crate::inventory;
 use crate::lock::{Lock, locked};
 use crate::prune::take_over;
-use crate::succession::{check_is_marked, is_original};
+use crate::succession::is_original;
 use crate::take::{Options, read_known_roster, take};
 
 /// After the archive has failed.
@@ -41,15 +42,48 @@ const RESTART_PAUSE: Duration = Duration::from_secs(2);
 /// A store that refuses deletions must not make it begin again and again.
 const PRUNING_PAUSE: Duration = Duration::from_secs(600);
 
+/// The time and the count of lines of the last catalog that was stored, and of one that may have been. An erasure
+/// changes the count, and another backup the time.
+#[derive(Default)]
+struct Saved(Mutex<[Option<(i64, usize)>; 2]>);
+
+impl Saved {
+    fn expect(&self, catalog: &Catalog) {
+        self.0.lock()[1] = Some((catalog.time, catalog.namespaces.len()));
+    }
+
+    fn add(&self, catalog: &Catalog) {
+        *self.0.lock() = [Some((catalog.time, catalog.namespaces.len())), None];
+    }
+
+    /// Whether the archive's latest `catalog` is one of the two. It is then known to be the last.
+    fn confirm(&self, catalog: &Catalog) -> bool {
+        let is_ours = self.0.lock().contains(&Some((catalog.time, catalog.namespaces.len())));
+        if is_ours {
+            self.add(catalog);
+        }
+        is_ours
+    }
+}
+
 impl Follower<'_> {
     /// Ends only if it cannot begin, or another command has taken the archive.
     pub async fn run(&self) -> Result<Infallible, Error> {
-        let (host, start) = (&self.archive.host, self.begin().await?);
-        let mut prunes_from = host.now();
+        let (host, saved) = (&self.archive.host, &Saved::default());
+        let (mut start, mut prunes_from) = (Some(self.begin(saved).await?), host.now());
         loop {
-            let work = |lock| self.follow(lock, &start, prunes_from);
-            match locked(self.archive, self.transfers.uploads.clone(), work).await {
-                Ok(pruning_error) => {
+            let ended = async {
+                let begun = match start.take() {
+                    Some(begun) => begun,
+                    None => self.begin(saved).await?,
+                };
+                let begun = start.insert(begun);
+                let work = |lock| self.follow(lock, (begun, saved), prunes_from);
+                locked(self.archive, self.transfers.uploads.clone(), work).await
+            };
+            match ended.await {
+                Ok(None) => start = None,
+                Ok(Some(pruning_error)) => {
                     (self.report)(Event::Trouble(&pruning_error));
                     prunes_from = host.now() + PRUNING_PAUSE;
                 }
@@ -70,13 +104,14 @@ impl Follower<'_> {
     }
 
     /// Takes an ordinary backup, since no note tells of what was erased or deleted from the archive. Says how far that goes.
-    async fn begin(&self) -> Result<Followed, Error> {
+    async fn begin(&self, saved: &Saved) -> Result<Followed, Error> {
         let Self { source, archive, transfers, keep, rekeys, report } = *self;
         if !read_known_roster(source).await?.is_on(FORMAT_8) {
             refuse!("following needs `freshet features --enable {}`", FORMAT_8.name);
         }
         let options = Options { keep, rekeys: rekeys.to_vec(), ..Options::default() };
         let taken = take(source, archive, transfers, &options).await?;
+        saved.add(&taken.catalog);
         report(Event::Began(&taken));
         taken.rekeyed?;
         let behind = taken.failures.iter().map(|(name, _)| (name.clone(), Followed::UNKNOWN));
@@ -84,16 +119,19 @@ impl Follower<'_> {
         Ok(Followed { until, behind: BTreeMap::from_iter(behind), is_interim: false })
     }
 
-    /// Goes on for as long as it can count on what it knows of the archive. It gives the error if pruning ends that.
+    /// Goes on for as long as it can count on what it knows of the archive. It gives the error if pruning ends that, and
+    /// `None` at once if another command has changed the archive.
     async fn follow(
         &self,
         lock: Arc<Lock>,
-        start: &Followed,
+        (start, saved): (&Followed, &Saved),
         prunes_from: freshet_host::Instant,
-    ) -> Result<Error, Error> {
+    ) -> Result<Option<Error>, Error> {
         let (inherited, history) = take_over(&lock).await?;
         let latest = &history.latest;
-        check_is_marked(latest)?;
+        if !saved.confirm(latest) {
+            return Ok(None);
+        }
         let is_original = latest.namespaces.values().any(|it| it.origin().is_none()) && {
             let names = latest.namespaces.keys();
             let inventory = inventory::list(&self.archive.bucket, names, &BTreeSet::new()).await?;
@@ -102,7 +140,8 @@ impl Follower<'_> {
         let is_ours = latest.source == self.source.location();
         let start = latest.followed.as_ref().filter(|_| is_ours).unwrap_or(start).clone();
         let (keys, marks_places) = Default::default();
-        let visitor = Visitor { follower: self, lock, inherited, is_original, marks_places, keys };
-        Rounds::new(&visitor, history, start, prunes_from).run().await
+        let visitor =
+            Visitor { follower: self, lock, inherited, is_original, marks_places, keys, saved };
+        Rounds::new(&visitor, history, start, prunes_from).run().await.map(Some)
     }
 }

@@ -235,7 +235,9 @@ impl<'a> Rounds<'a> {
             followed: Some(followed),
         };
         let (key, body) = (catalog_key(time), envelope::encode(&catalog));
+        self.visitor.saved.expect(&catalog);
         self.beside(lock.create(&lock.archive.bucket, &key, body)).await?;
+        self.visitor.saved.add(&catalog);
         self.history.add(catalog);
         (self.history.last_time, self.visits.last_time) = (Some(time), time);
         (follower.report)(saved);

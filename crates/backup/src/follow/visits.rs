@@ -39,6 +39,7 @@ pub(super) struct Visitor<'a> {
     /// See [`Backup::marks_places`]. It is as the last roster said.
     pub marks_places: AtomicBool,
     pub keys: TriedKeys,
+    pub saved: &'a super::Saved,
 }
 
 struct Visited {

@@ -156,6 +156,14 @@ impl Restorer<'_> {
         Ok(())
     }
 
+    /// Whether `format-8` is on by now. A tenant's `name` needs it.
+    async fn tracks_changes(&self, name: &Name) -> Result<bool, Error> {
+        match self.check_features(&[FORMAT_8]).await {
+            Err(Error::Invalid(_)) if name.tenant().is_none() => Ok(false),
+            checked => checked.map(|()| true),
+        }
+    }
+
     async fn restore_one(
         &self,
         record @ Restore { id: restore, image: id, .. }: Restore,
@@ -166,13 +174,9 @@ impl Restorer<'_> {
         let (Self { archive, bucket, transfers, .. }, name) = (self, &name);
         let host = &archive.host;
         // Read first, so that an image which cannot be restored leaves no trace.
-        let (folder, has_format_8) =
-            futures::join!(Folder::list(&archive.bucket, from), self.check_features(&[FORMAT_8]));
-        let tracks_changes = match has_format_8 {
-            Err(Error::Invalid(_)) if name.tenant().is_none() => false,
-            checked => checked.map(|()| true)?,
-        };
-        let folder = &folder?;
+        let (folder, tracks_changes) =
+            futures::join!(Folder::list(&archive.bucket, from), self.tracks_changes(name));
+        let (mut tracks_changes, folder) = (tracks_changes?, &folder?);
         let mut image = archive.image(from, folder, id).await?;
         let schema = Arc::make_mut(&mut image.contents.schema);
         schema.encryption = rekey(self.rekeys, &schema.encryption);
@@ -204,6 +208,8 @@ impl Restorer<'_> {
                 is_resumed,
             };
             let restored = upload.run(image.clone()).await?;
+            // The feature may have been turned on during the upload.
+            tracks_changes = tracks_changes || self.tracks_changes(name).await?;
             // Only now is the last schema known, since it may be in the log.
             if !tracks_changes && restored.contents.schema.needs_format_8() {
                 self.check_features(&[FORMAT_8]).await?;
@@ -243,7 +249,7 @@ impl Restorer<'_> {
             let was_ours = head.restores.contains(restore);
             return Ok(if was_ours { Restored::DeletedSince } else { Restored::NameInUse });
         }
-        if tracks_changes {
+        if tracks_changes || self.tracks_changes(name).await? {
             noting.note(name).await?;
         }
         // Until the floor shows the head, its loss would go unnoticed.

@@ -78,3 +78,69 @@ fn an_old_copy_of_the_bucket_takes_no_backup_from_the_later_state() {
         );
     }
 }
+
+#[test]
+fn a_following_backup_begins_again_if_a_name_was_erased_while_it_could_not_reach_the_archive() {
+    tell_once(
+        |_| {},
+        async |client| {
+            let (_, other) = create(client).await;
+            // The daily visit comes to one name a minute.
+            let others = Vec::from_iter((0..60).map(|it| format!("other-{it}")));
+            join_all(others.iter().map(|name| client.perform(name, upsert(client, [0], 0)))).await;
+            sleep(ms(200_000)).await;
+            client.perform("other-0", remove(0)).await;
+            let (direct, is_out) = (archive_on(client, INDEXER), Arc::new(AtomicBool::new(false)));
+            let (mut site, fails) = (direct.clone(), is_out.clone());
+            let hook = move |_, _: &str, _| {
+                let failure = fails.load(Relaxed).then(|| StoreError::Failed("503".into()));
+                async move { failure.map_or(Ok(()), Err) }.boxed()
+            };
+            site.0.bucket = Operator::new(client).front(&direct.0.bucket, Box::new(hook));
+            follow(&site, None, async {
+                sleep(ms(40_000)).await;
+                is_out.store(true, Relaxed);
+                sleep(ms(150_000)).await;
+                let selection = Selection { prefix: Some(NAME.into()), ..Selection::default() };
+                freshet_backup::erase(&direct.0, &selection, false).await.unwrap();
+                is_out.store(false, Relaxed);
+                sleep(ms(60_000)).await;
+            })
+            .await;
+            check_latest(client, other, direct).await;
+        },
+    );
+}
+
+#[test]
+fn a_restore_that_spans_the_turning_on_of_polls_is_found_by_them() {
+    tell_once(
+        |_| {},
+        async |client| {
+            let (world, feature) = (&client.fleet.world, features::FORMAT_8.name);
+            world.change_roster(|roster| _ = roster.features.remove(feature));
+            sleep(ms(10_000)).await;
+            create(client).await;
+            let operator = Operator::new(client);
+            let lines = operator.back_up().await;
+            let (mut restoring, upload) =
+                (Box::pin(operator.restore(client, &lines)), "heads/restored");
+            let is_reserved = world.wait_for(ms(60_000), || world.storage.read(upload).is_some());
+            tokio::select! {
+                biased;
+                _ = is_reserved => {}
+                _ = &mut restoring => panic!("it has ended too soon"),
+            }
+            world.change_roster(|roster| _ = roster.features.insert(feature.into()));
+            sleep(ms(3_000)).await;
+            client.perform(NAME, remove(1)).await;
+            sleep(ms(15_000)).await;
+            let since = now(client);
+            restoring.await;
+            assert_eq!(changed(client, &since, "&prefix=restored").await.0, ["restored"]);
+            let query = json!({"top_k": 100, "filters": ["$written_at", "Gt", "2001-01-01"]});
+            let reply = client.manage("POST", "/v2/namespaces/restored/query".into(), query).await;
+            assert_eq!(reply["rows"].as_array().unwrap().len(), 20);
+        },
+    );
+}
