@@ -45,6 +45,8 @@ pub async fn adopt(url: &str, force: bool) -> Result<()> {
     let host = Host::system(1);
     let bucket = Bucket::new(host.clone(), crate::store::open(url)?);
     let peers = Peers::new(host.clone(), NetworkThreads::start(2)?);
+    let spelled = crate::spelling::check(&host, url, &bucket).await;
+    spelled.with_context(|| format!("cannot adopt {url}"))?;
     let found = read_heads(&bucket).await.with_context(|| format!("cannot adopt {url}"))?;
     let adoption = Adoption { force, features: features::ALL, ..found };
     let adopting = freshet_cluster::adopt(&host, &bucket, &peers, adoption).await;

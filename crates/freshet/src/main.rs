@@ -18,6 +18,7 @@ mod keys;
 mod process;
 mod records;
 mod serve;
+mod spelling;
 mod store;
 mod units;
 mod verify;

@@ -65,7 +65,11 @@ async fn verify(arguments: Arguments) -> Result<()> {
     };
     let verifier = Verifier { host: &host, bucket: &bucket, progress: &progress };
     let names = match namespaces[..] {
-        [] => verifier.names().await.with_context(|| format!("listing {url}"))?,
+        [] => {
+            let names = verifier.names().await.with_context(|| format!("listing {url}"))?;
+            crate::spelling::check(&host, &url, &bucket).await?;
+            names
+        }
         _ => namespaces,
     };
     ensure!(!names.is_empty(), "{url} holds no namespace");
@@ -83,7 +87,10 @@ async fn verify(arguments: Arguments) -> Result<()> {
     let (mut damaged, mut unchecked, mut newest_owner) = (0, 0, None);
     while let Some((name, result, borrowers)) = results.next().await {
         let has_loss = |it: &Verification| {
-            !it.damage.is_empty() || !it.lost_history.is_empty() || !it.lost_digests.is_empty()
+            !it.damage.is_empty()
+                || !it.lost_history.is_empty()
+                || !it.lost_digests.is_empty()
+                || !it.lost_live_keys.is_empty()
         };
         damaged += usize::from(result.as_ref().is_ok_and(has_loss));
         newest_owner = newest_owner.max(result.as_ref().ok().and_then(|found| found.owner));
@@ -137,6 +144,7 @@ fn describe(found: &Verification, list_unused: bool) -> String {
     let mut lines = vec![match found.damage[..] {
         [_, ..] => "DAMAGED".into(),
         [] if !found.lost_history.is_empty() => "DAMAGED: some of its past is lost".into(),
+        [] if !found.lost_live_keys.is_empty() => "DAMAGED: listings may leave it out".into(),
         [] if !found.lost_digests.is_empty() => "DAMAGED: a record of its resends is lost".into(),
         [] if !found.lost_safeguards.is_empty() => "sound, but unguarded".into(),
         [] if !found.exists => "sound (deleted)".into(),
@@ -152,6 +160,12 @@ fn describe(found: &Verification, list_unused: bool) -> String {
         let until = freshet_model::request::format_datetime(*until);
         format!("{reason}. Changes with a new Idempotency-Key are refused until {until}, and no purge helps")
     }));
+    lines.extend(
+        found
+            .lost_live_keys
+            .iter()
+            .map(|key| format!("{key} is missing: store an empty object there")),
+    );
     let unused = [
         ("orphans", &found.orphans),
         ("unfinished", &found.unfinished),

@@ -273,3 +273,33 @@ async fn the_loss_of_what_is_kept_for_undoing_fails_the_check() {
     let report = tool(&cluster, "verify").await.failed("1 damaged").stdout;
     assert!(report.contains("some of its past is lost"), "{report}");
 }
+
+#[tokio::test]
+async fn a_copy_into_a_folder_that_would_hide_a_name_is_neither_sound_nor_adopted() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, crate::fixture::Folder::new());
+    crate::backup_safety::create(&cluster, ["Acme", "deals"]).await;
+    cluster.node(0).terminate().await;
+    cluster.indexer(0).terminate().await;
+    for key in keys(&cluster, "").await {
+        let path = folder.0.path().join(key.strip_prefix("freshet/").unwrap());
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, read(&cluster, &key).await).unwrap();
+    }
+    for command in ["verify", "adopt"] {
+        let line = format!("{command} --bucket {}", folder.0.path().display());
+        tool(&cluster, &line).await.failed("the head of 'Acme' as a bucket spells it");
+    }
+}
+
+#[tokio::test]
+async fn the_loss_of_both_live_keys_fails_the_check_until_they_are_put_back() {
+    let cluster = stilled().await;
+    let lost = keys(&cluster, "live/").await.into_iter().filter(|it| it.contains("/still!"));
+    let lost = Vec::from_iter(lost);
+    for key in &lost {
+        plant(&cluster, key, None).await;
+    }
+    tool(&cluster, "verify").await.failed("live/a/still!1");
+    plant(&cluster, &lost[0], Some(Vec::new())).await;
+    tool(&cluster, "verify").await.ok();
+}

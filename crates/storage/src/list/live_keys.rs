@@ -13,7 +13,7 @@ use freshet_model::{Error, Name};
 use futures::future::try_join_all;
 
 use crate::errors::unreachable;
-use crate::head::Head;
+use crate::head::{Head, SavedHead};
 
 pub(super) const FOLDERS: [&str; 2] = ["live/a/", "live/b/"];
 /// It sorts before every letter of a name, so keys sort as their names do.
@@ -52,4 +52,27 @@ pub async fn store(bucket: &Bucket, name: &Name, life: u64) -> Result<(), Error>
 /// Whether every namespace has its keys, in a cluster that an earlier build created.
 pub async fn are_complete(bucket: &Bucket) -> Result<bool, Error> {
     Ok(bucket.get(COMPLETE).await.map_err(unreachable)?.is_some())
+}
+
+/// The keys of the namespace that has this `head`, if it has none at all and listings count on them.
+pub(crate) async fn find_lost(
+    bucket: &Bucket,
+    name: &Name,
+    head: &Head,
+) -> Result<Vec<String>, Error> {
+    let Some(life) = life_of(head) else { return Ok(Vec::new()) };
+    let keys = keys(name, life);
+    if bucket.get(&keys[0]).await.map_err(unreachable)?.is_some() {
+        return Ok(Vec::new());
+    }
+    let roster = freshet_cluster::read_roster(bucket).await;
+    let mut is_lost = roster.is_ok_and(|it| it.0.has_live_keys) || are_complete(bucket).await?;
+    // That of any life has it listed.
+    for prefix in FOLDERS.map(|folder| format!("{folder}{name}{SEPARATOR}")) {
+        is_lost = is_lost && bucket.list(&prefix, None, 1).await.map_err(unreachable)?.is_empty();
+    }
+    // They go once the namespace has been deleted.
+    let is_same = |it: SavedHead| life_of(&it.head) == Some(life);
+    is_lost = is_lost && SavedHead::read(bucket, name).await?.is_some_and(is_same);
+    Ok(if is_lost { keys.into() } else { Vec::new() })
 }

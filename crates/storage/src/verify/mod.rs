@@ -23,7 +23,7 @@ use crate::head::{Head, ReceiptsInfo, SavedHead};
 use crate::lineage::current_head::{check_used, is_foreign, look_for_head, read_current_head};
 use crate::lineage::floor::Floor;
 use crate::lineage::newer_objects::{find_newer, parse_listing, rules_out};
-use crate::list::{CONCURRENT_READS, list_all};
+use crate::list::{CONCURRENT_READS, list_all, live_keys};
 use crate::log::{Room, SEAL_BYTES, Slots};
 use crate::paths::{self, FLOORS, HEADS, NAMESPACES, Part};
 use crate::position::Position;
@@ -60,6 +60,8 @@ pub struct Verification {
     /// The same for the digests by which old resends are recognised, each with the time when it would have ended.
     /// Until then, a change that would have to be looked for there is refused.
     pub lost_digests: Vec<(String, i64)>,
+    /// Its [live keys](live_keys), if it has lost all, so that a listing may leave it out.
+    pub lost_live_keys: Vec<String>,
     /// What no head can need again, and so awaits collection.
     pub orphans: Vec<Listed>,
     /// What an owner may yet commit or publish.
@@ -186,10 +188,14 @@ impl Verifier<'_> {
                 let mut lost_safeguards = self.find_lost_safeguards(name, &latest).await?;
                 lost_safeguards
                     .extend(round.single_copies.split_off(&latest.position).into_values());
-                let lost_digests = self.find_lost_digests(&latest).await?;
+                let (lost_digests, lost_live_keys) = futures::try_join!(
+                    self.find_lost_digests(&latest),
+                    live_keys::find_lost(self.bucket, name, &latest)
+                )?;
                 return Ok(Verification {
                     lost_safeguards,
                     lost_digests,
+                    lost_live_keys,
                     ..round.conclude(listed)
                 });
             }
