@@ -57,6 +57,9 @@ Each poll took 18 s to list them, with no catalog meanwhile, and then had them a
 
 The three were not run apart. Telling an open namespace's state without a listing was also weighed, but needs a second way to find the end of a log. So with thousands of namespaces open and marked, a lost node still costs about a second of lag for each hundred.
 
+That second way was built later. The archived image says where the log ended, so two reads of the next slot and a second of the head show that it still does.
+A marked namespace that has not changed then takes four round trips and no listing, if its folder in the archive is known. A changed one takes up to three more round trips than before. The drill was not run again.
+
 ## Objects that leave the archive
 
 It trusts its listings of the archive, and so did not notice a deleted object for up to a day.

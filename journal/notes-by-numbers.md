@@ -59,3 +59,4 @@ No listing can find a folder that the store hides, so the census and the sweeps 
 
 From seed 8 × 10^18, a run has four namespaces with a write every few tens of seconds. Nodes are killed just after a write, notes are refused for up to 45 s, and the backup is paused, frozen, killed and given wrong clocks. A note is lost during each pause.
 Every namespace of every catalog is then restored, and held against what that catalog vouches for.
+Four planted bugs show that it can fail: one that ignores gaps, one that skips the markers, one that skips the hidden names, and one that vouches beyond an open note.

@@ -13,6 +13,7 @@
 mod audit;
 mod follower;
 mod round;
+mod saved;
 mod scan;
 mod unchanged;
 mod visits;
@@ -25,12 +26,12 @@ use std::time::Duration;
 use freshet_model::{Error, refuse};
 use freshet_storage::changes::CLOCK_MARGIN_MS;
 use freshet_storage::features::FORMAT_8;
-use parking_lot::Mutex;
 
 pub use self::follower::{Event, Follower};
 use self::round::Rounds;
+use self::saved::Saved;
 use self::visits::Visitor;
-use crate::catalog::{Catalog, Followed};
+use crate::catalog::Followed;
 use crate::inventory;
 use crate::lock::{Lock, locked};
 use crate::prune::take_over;
@@ -41,30 +42,6 @@ use crate::take::{Options, read_known_roster, take};
 const RESTART_PAUSE: Duration = Duration::from_secs(2);
 /// A store that refuses deletions must not make it begin again and again.
 const PRUNING_PAUSE: Duration = Duration::from_secs(600);
-
-/// The time and the count of lines of the last catalog that was stored, and of one that may have been. An erasure
-/// changes the count, and another backup the time.
-#[derive(Default)]
-struct Saved(Mutex<[Option<(i64, usize)>; 2]>);
-
-impl Saved {
-    fn expect(&self, catalog: &Catalog) {
-        self.0.lock()[1] = Some((catalog.time, catalog.namespaces.len()));
-    }
-
-    fn add(&self, catalog: &Catalog) {
-        *self.0.lock() = [Some((catalog.time, catalog.namespaces.len())), None];
-    }
-
-    /// Whether the archive's latest `catalog` is one of the two. It is then known to be the last.
-    fn confirm(&self, catalog: &Catalog) -> bool {
-        let is_ours = self.0.lock().contains(&Some((catalog.time, catalog.namespaces.len())));
-        if is_ours {
-            self.add(catalog);
-        }
-        is_ours
-    }
-}
 
 impl Follower<'_> {
     /// Ends only if it cannot begin, or another command has taken the archive.

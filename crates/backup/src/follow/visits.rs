@@ -13,6 +13,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::follower::{Event, Follower};
+use super::saved::Saved;
 use super::unchanged::unchanged_line;
 use crate::catalog::{Catalog, Line};
 use crate::inventory::{Folder, Inventory};
@@ -39,7 +40,7 @@ pub(super) struct Visitor<'a> {
     /// See [`Backup::marks_places`]. It is as the last roster said.
     pub marks_places: AtomicBool,
     pub keys: TriedKeys,
-    pub saved: &'a super::Saved,
+    pub saved: &'a Saved,
 }
 
 struct Visited {

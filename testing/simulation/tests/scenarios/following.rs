@@ -479,23 +479,23 @@ fn after_a_loss_an_open_namespace_that_has_not_changed_is_not_listed() {
             };
             let site = (archive, fleet.world.bucket(INDEXER, &host), Transfers::new(host, 4 << 20));
             follow(&site, None, async {
-                sleep(ms(20_000)).await;
+                // All this ends before the daily visit begins, after a minute.
+                sleep(ms(5_000)).await;
                 client.perform("open", upsert(client, [0], 0)).await;
                 create(client).await;
-                sleep(ms(25_000)).await;
+                sleep(ms(20_000)).await;
                 client.perform(NAME, remove(1)).await;
-                sleep(ms(7_000)).await;
+                sleep(ms(1_500)).await;
                 client.perform(NAME, remove(2)).await;
                 fleet.kill(0);
                 fleet.world.storage.take_requests();
-                sleep(ms(45_000)).await;
+                sleep(ms(34_000)).await;
             })
             .await;
             let read =
                 Vec::from_iter(fleet.world.storage.take_requests().into_iter().map(|it| it.key));
-            assert!(
-                read.contains(&"heads/open".into()) && !read.contains(&"namespaces/open/".into())
-            );
+            assert!(read.contains(&"heads/open".into()), "it was not visited");
+            assert!(!read.contains(&"namespaces/open/".into()));
             fleet.start(0);
             fleet.settle().await;
             check_latest(client, 0, site).await;
