@@ -9,11 +9,13 @@ use super::embedding::own_cells;
 use super::limits::{MAX_VECTORS, MAX_VECTORS_EVER, MAX_VECTORS_OF_ONE_NAME};
 use super::new_attribute::add_attribute;
 use super::packed::declare_packed;
-use super::settling::{DEFAULT_METRIC, give_metric};
+use super::settling::give_metric;
 use super::table::{Column, vector_from_literal};
 use super::{Declaration, DeclaredType, Literal, Operations, VECTOR, unsupported};
 use crate::text::TextOptions;
-use crate::{Attribute, Error, Precision, ScalarType, Schema, ValueType, VectorAttribute, refuse};
+use crate::{
+    Attribute, Error, Metric, Precision, ScalarType, Schema, ValueType, VectorAttribute, refuse,
+};
 
 const STRINGS: ValueType = ValueType { element: ScalarType::String, array: true };
 
@@ -56,8 +58,13 @@ impl Operations {
         Ok(schema)
     }
 
-    /// `schema` with what this write's values imply.
-    pub(super) fn infer_all(&self, mut schema: Arc<Schema>) -> Result<Arc<Schema>, Error> {
+    /// The `declared` schema with what this write's values imply. The write found the schema `before`.
+    pub(super) fn infer_all(
+        &self,
+        before: &Schema,
+        declared: Arc<Schema>,
+    ) -> Result<Arc<Schema>, Error> {
+        let mut schema = declared.clone();
         for column in self.tables().flat_map(|table| &table.columns) {
             let name = &*column.name;
             if schema.vector_named(name).is_some() || schema.attribute(name).is_some() {
@@ -83,6 +90,7 @@ impl Operations {
                 add_untyped_array(&mut schema, name)?;
             }
         }
+        self.check_nesting([before, &declared, &schema])?;
         Ok(schema)
     }
 
@@ -187,7 +195,7 @@ impl Operations {
             _ => refuse!("new attribute `{name}` needs a `type` in `schema`"),
         };
         let given = schema.metric_for_new(declaration.metric);
-        let Some(metric) = given.or(schema.unsettled.then_some(DEFAULT_METRIC)) else {
+        let Some(metric) = given.or(schema.unsettled.then_some(Metric::DEFAULT)) else {
             refuse!("the first write with vectors needs `distance_metric`");
         };
         let vector = VectorAttribute::new(name, dimensions, precision, metric);

@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
 mod absences;
+mod across;
 mod background_copies;
 mod backup_histories;
 mod backup_purges;
@@ -25,6 +26,7 @@ mod damage;
 mod deadly_requests;
 mod deferrals;
 mod digests;
+mod dotted_names;
 mod erasure;
 mod failing_versions;
 mod fencing;
@@ -57,6 +59,7 @@ mod other_stores;
 mod outages;
 mod overloads;
 mod pages;
+mod partial_writes;
 mod parts;
 mod past;
 mod pools;
@@ -82,6 +85,7 @@ mod throttled_store;
 mod traps;
 mod undeletion;
 mod undo;
+mod unions;
 mod whats_new;
 
 use std::time::Duration;
