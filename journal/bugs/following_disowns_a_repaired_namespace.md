@@ -15,10 +15,10 @@ A restored namespace may not take the place of a line that was taken after its r
 
 ## Fix
 
-The backup remembers when it really took each line from this cluster. If that was before the restore's swap, the restore succeeds it. After a restart, the last catalog's `until` serves, if that followed the same bucket and does not carry the line.
+The backup remembers when it really took each line from this cluster. If that was before the restore's swap, the restore succeeds it. After a restart, the time up to which the last catalog has that name serves, if that followed the same bucket.
 
 Two simpler rules were rejected, since each lets a drill take over the backups of a cluster that is alive. One asks only whether the image has changed. The other trusts any catalog with the same URL, which two stores can share.
 
 ## Cost
 
-A time for each namespace, in memory. If the backup is restarted while it is behind with just that name, and the name is written to before it is next visited, it is still refused and reported.
+A time for each namespace, in memory. If the backup is restarted during the restore's upload, and the name is then written to before it is next visited, it is still refused and reported.

@@ -18,7 +18,7 @@ use futures::{StreamExt, stream};
 
 use crate::archive::Archive;
 use crate::capture::{Captured, capture};
-use crate::catalog::{Catalog, HeadMark, Line};
+use crate::catalog::{Catalog, Followed, HeadMark, Line};
 use crate::descent::image_rules_out;
 use crate::image::{File, Image};
 use crate::inventory::{Folder, Inventory};
@@ -66,7 +66,7 @@ pub(crate) struct Succession<'a> {
     /// See [`is_original`].
     pub is_original: bool,
     /// Set if the previous backup followed this very cluster, and speaks for its lines only up to this time. It repeats
-    /// them without looking, so one that is not carried says nothing against a restore that was made later.
+    /// them without looking, so they say nothing against a restore that was made later.
     pub followed_until: Option<i64>,
 }
 
@@ -96,7 +96,7 @@ impl Succession<'_> {
         let is_up_to_date = match head.restores.last() {
             Some(restore) => {
                 let is_as_of = |stamp| present.is_unwritten_since(stamp);
-                let followed_until = self.followed_until.filter(|_| line.carried_from.is_none());
+                let followed_until = self.followed_until(name, line);
                 restore.newest_backup >= taken
                     || followed_until.is_some_and(|until| Some(until) <= restore.stamp)
                     || restore.image == line.image && restore.stamp.is_none_or(is_as_of)
@@ -120,6 +120,16 @@ impl Succession<'_> {
             );
         }
         Ok(())
+    }
+
+    /// Up to when the `line` speaks for `name`, if it was taken by following this very cluster. One that is from another
+    /// has been behind ever since the following began.
+    fn followed_until(&self, name: &Name, line: &Line) -> Option<i64> {
+        let until = self.followed_until?;
+        match self.previous.followed.as_ref().and_then(|it| it.behind.get(name)) {
+            Some(&since) => (since != Followed::UNKNOWN).then_some(until.min(since)),
+            None => line.carried_from.is_none().then_some(until),
+        }
     }
 
     /// Whether `head`, which has the origin of the `line`, lacks something of that.

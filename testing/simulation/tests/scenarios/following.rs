@@ -244,7 +244,15 @@ fn a_namespace_that_is_repaired_from_a_following_backup_is_backed_up_again() {
             |_| {},
             async |client| {
                 let (fleet, (_, other)) = (&client.fleet, create(client).await);
-                let (site, is_done) = (archive_on(client, INDEXER), AtomicBool::new(false));
+                let (mut site, is_done) = (archive_on(client, INDEXER), AtomicBool::new(false));
+                // The backup is kept from that name between its removal and the write.
+                let (direct, is_held) = (site.1.clone(), Arc::new(AtomicBool::new(false)));
+                let holds = is_held.clone();
+                let hold = move |_, key: &str, _| {
+                    let fails = holds.load(Relaxed) && key == "namespaces/tenant/";
+                    async move { if fails { Err(StoreError::Failed("503".into())) } else { Ok(()) } }.boxed()
+                };
+                site.1 = Operator::new(client).front(&direct, Box::new(hold));
                 let keep_busy = async {
                     while !is_done.load(Relaxed) {
                         client.perform("busy", upsert(client, [0], 0)).await;
@@ -255,6 +263,7 @@ fn a_namespace_that_is_repaired_from_a_following_backup_is_backed_up_again() {
                     sleep(ms(30_000)).await;
                     (0..3).for_each(|node| fleet.kill(node));
                     sleep(ms(60_000)).await;
+                    is_held.store(true, Relaxed);
                     for prefix in
                         ["heads/tenant", "floors/tenant", "namespaces/tenant/", "chores/tenant/"]
                     {
@@ -263,13 +272,14 @@ fn a_namespace_that_is_repaired_from_a_following_backup_is_backed_up_again() {
                             .for_each(|it| fleet.world.storage.overwrite_one(it, None));
                     }
                     (0..3).for_each(|node| fleet.start(node));
+                    fleet.settle().await;
                     // So that catalogs are saved while the restore runs.
                     let slowly = |_, key: &str, _| {
-                        sleep(ms(if key.contains("/segments/") { 2_500 } else { 0 }))
-                            .map(Ok)
-                            .boxed()
+                        let is_slow =
+                            ["namespaces/", "live/", "names/"].iter().any(|it| key.starts_with(it));
+                        sleep(ms(if is_slow { 2_500 } else { 0 })).map(Ok).boxed()
                     };
-                    let slow = Operator::new(client).front(&site.1, Box::new(slowly));
+                    let slow = Operator::new(client).front(&direct, Box::new(slowly));
                     let selection = Selection { prefix: Some(NAME.into()), ..Selection::default() };
                     let request = Request { selection, ..Request::default() };
                     restore(client, &(site.0.clone(), slow, site.2.clone()), request)
@@ -277,7 +287,8 @@ fn a_namespace_that_is_repaired_from_a_following_backup_is_backed_up_again() {
                         .unwrap();
                     client.perform(NAME, remove(1)).await;
                     is_done.store(true, Relaxed);
-                    sleep(ms(if is_restarted { 0 } else { 60_000 })).await;
+                    is_held.store(false, Relaxed);
+                    sleep(ms(if is_restarted { 0 } else { 120_000 })).await;
                 };
                 follow(&site, None, futures::future::join(repair, keep_busy)).await;
                 if is_restarted {
