@@ -60,7 +60,10 @@ pub(crate) async fn find_lost(
     name: &Name,
     head: &Head,
 ) -> Result<Vec<String>, Error> {
-    let Some(life) = life_of(head) else { return Ok(Vec::new()) };
+    // A restore from before `format-7` stored none, and left that to the mending.
+    let is_old_restore =
+        head.restored_from.is_some() && head.restores.last().is_none_or(|it| it.stamp.is_none());
+    let Some(life) = life_of(head).filter(|_| !is_old_restore) else { return Ok(Vec::new()) };
     let keys = keys(name, life);
     if bucket.get(&keys[0]).await.map_err(unreachable)?.is_some() {
         return Ok(Vec::new());
