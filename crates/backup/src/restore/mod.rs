@@ -10,6 +10,7 @@ pub(crate) mod job;
 mod noting;
 mod upload;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ use freshet_storage::log::read_entries;
 use freshet_storage::paths;
 use freshet_storage::position::Epoch;
 use freshet_storage::retention::marker::{put_marker, put_reminder};
+use parking_lot::Mutex;
 
 use self::noting::Noting;
 use self::upload::{Upload, delete_leftovers, may_have_leftovers};
@@ -78,6 +80,14 @@ pub struct Restorer<'a> {
     pub rekeys: &'a [Rekey],
 }
 
+/// What the passes of one run share.
+struct Run<'a> {
+    keys: TriedKeys,
+    noting: Noting<'a>,
+    /// The names that it has tried to fill. A later pass that finds one filled has found its own work.
+    tried: Mutex<BTreeSet<Name>>,
+}
+
 /// Whether this `restore` may fill the name. Its swap may have been saved unheard, and the namespace been deleted since.
 fn is_free(head: &Head, restore: u64) -> bool {
     head.contents.is_none() && !head.restores.contains(restore)
@@ -120,20 +130,20 @@ impl Restorer<'_> {
         rename: impl Fn(&Name) -> Name,
     ) -> Result<Vec<Result<Restored, Error>>, Error> {
         self.check_features(BASELINE).await?;
-        let keys = &TriedKeys::default();
         let newest_backup = self.archive.time_at(None).await?;
         let noting = Noting::new(&self.archive.host, self.bucket);
+        let run = Run { keys: TriedKeys::default(), noting, tried: Mutex::default() };
         let restore = |name, image| {
             self.restore_one(
                 Restore { id, image, newest_backup, stamp: None },
-                (keys, &noting),
+                &run,
                 name,
                 rename(name),
             )
         };
         let results =
             passes::run(self.transfers, lines, |(name, it)| restore(name, it.image)).await;
-        noting.finish().await;
+        run.noting.finish().await;
         Ok(results.into_iter().map(|(_, result)| result).collect())
     }
 
@@ -146,23 +156,27 @@ impl Restorer<'_> {
         Ok(())
     }
 
+    /// Whether `format-8` is on by now. A tenant's `name` needs it.
+    async fn tracks_changes(&self, name: &Name) -> Result<bool, Error> {
+        match self.check_features(&[FORMAT_8]).await {
+            Err(Error::Invalid(_)) if name.tenant().is_none() => Ok(false),
+            checked => checked.map(|()| true),
+        }
+    }
+
     async fn restore_one(
         &self,
         record @ Restore { id: restore, image: id, .. }: Restore,
-        (keys, noting): (&TriedKeys, &Noting<'_>),
+        Run { keys, noting, tried }: &Run<'_>,
         from: &Name,
         name: Name,
     ) -> Result<Restored, Error> {
         let (Self { archive, bucket, transfers, .. }, name) = (self, &name);
         let host = &archive.host;
         // Read first, so that an image which cannot be restored leaves no trace.
-        let (folder, has_format_8) =
-            futures::join!(Folder::list(&archive.bucket, from), self.check_features(&[FORMAT_8]));
-        let tracks_changes = match has_format_8 {
-            Err(Error::Invalid(_)) if name.tenant().is_none() => false,
-            checked => checked.map(|()| true)?,
-        };
-        let folder = &folder?;
+        let (folder, tracks_changes) =
+            futures::join!(Folder::list(&archive.bucket, from), self.tracks_changes(name));
+        let (mut tracks_changes, folder) = (tracks_changes?, &folder?);
         let mut image = archive.image(from, folder, id).await?;
         let schema = Arc::make_mut(&mut image.contents.schema);
         schema.encryption = rekey(self.rekeys, &schema.encryption);
@@ -173,8 +187,7 @@ impl Restorer<'_> {
             head::reserve(head, bucket.time_of_day());
             Ok(())
         };
-        let (mut head, mut outcome) =
-            (self.change_if_free(name, restore, reserve).await?, Restored::Earlier);
+        let mut head = self.change_if_free(name, restore, reserve).await?;
         if let Some(epoch) =
             head.restore_points.reserved_epoch().filter(|_| is_free(&head, restore))
         {
@@ -195,6 +208,8 @@ impl Restorer<'_> {
                 is_resumed,
             };
             let restored = upload.run(image.clone()).await?;
+            // The feature may have been turned on during the upload.
+            tracks_changes = tracks_changes || self.tracks_changes(name).await?;
             // Only now is the last schema known, since it may be in the log.
             if !tracks_changes && restored.contents.schema.needs_format_8() {
                 self.check_features(&[FORMAT_8]).await?;
@@ -219,12 +234,12 @@ impl Restorer<'_> {
                 head.restores.add(Restore { stamp: Some(head.stamp()), ..record });
                 Ok(())
             };
+            tried.lock().insert(name.clone());
             let filling = Box::pin(self.change_if_free(name, restore, fill));
             head = match tracks_changes {
                 true => noting.around((name, epoch), filling).await?,
                 false => filling.await?,
             };
-            outcome = Restored::Now;
             // The swap itself may have outlasted the reminder.
             self.remind(name, epoch, wait_ms, due).await?;
             if may_have_leftovers(&head, epoch, &restored.contents) {
@@ -237,7 +252,7 @@ impl Restorer<'_> {
             let was_ours = head.restores.contains(restore);
             return Ok(if was_ours { Restored::DeletedSince } else { Restored::NameInUse });
         }
-        if tracks_changes {
+        if tracks_changes || self.tracks_changes(name).await? {
             noting.note(name).await?;
         }
         // Until the floor shows the head, its loss would go unnoticed.
@@ -253,7 +268,7 @@ impl Restorer<'_> {
                 "an earlier run restored it under another key. Delete it, and restore it again"
             );
         }
-        Ok(outcome)
+        Ok(if tried.lock().contains(name) { Restored::Now } else { Restored::Earlier })
     }
 
     /// The name as it is, without the last entries of its log if they hold only receipts, as of refused writes.

@@ -4,6 +4,7 @@
 mod absences;
 mod across;
 mod background_copies;
+mod backup_histories;
 mod backup_purges;
 mod backup_races;
 mod backup_stores;
