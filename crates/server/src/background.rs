@@ -3,7 +3,8 @@
 //! Such a copy is a [deferred](crate::deferral) change that a node fetches for its client, again and again until it
 //! has an answer. The owner first judges the start, and takes the snapshot. The node that issues the token then begins,
 //! and so does any other that is polled. All their attempts have one key, so the copy is made once, it outlives any of
-//! those nodes, and they all learn the one ending that the owner has recorded.
+//! those nodes, and they all learn the one ending that the owner has recorded. The token also has the starter's rights
+//! and the snapshot, so the copy is the same whoever polls it, and whatever was lost meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,12 +20,12 @@ use tokio::sync::watch;
 
 use crate::deferral::{Deferrals, Token, finished};
 use crate::forward::Request;
-use crate::gzip;
 use crate::holders::MAX_CARRIED_BYTES;
 use crate::operations::Operations;
 use crate::records::LateRecord;
 use crate::reply::Reply;
 use crate::routing::{Arrival, Router};
+use crate::{copy_start, gzip};
 
 /// For each tenant, on each node.
 const MAX_COPIES: usize = 1024;
@@ -72,12 +73,15 @@ impl BackgroundCopies {
         let mut copy = self.parse(&request)?;
         request.resolve_source(&mut copy);
         let mut reply = Reply::forbidden();
-        if request.grant.as_ref().is_some_and(|grant| grant.covers(&copy.source)) {
-            let (token, text) = self.deferrals.issue_carrying(&request);
+        if let Some(grant) = request.grant.clone().filter(|grant| grant.covers(&copy.source)) {
+            let mut token = self.deferrals.issue_carrying(&request);
             self.make_room(request.tenant, &token)?;
             let starts = Some(Box::new(token.key));
             reply = make(Request { starts, accepts_gzip: false, ..request.clone() }).await;
             if reply.status == 200 {
+                let start = copy_start::parse(&reply.body, deferred.is_some()).unwrap_or_default();
+                token.note_start(&grant, &copy.source, start);
+                let text = self.deferrals.seal(&request, &token);
                 self.see_through(request, (token, &text), Some(record));
                 let started = Reply::ok(api::render_started(&text));
                 reply = if deferred.is_some() { finished(started) } else { started };
