@@ -7,8 +7,7 @@ use std::sync::Arc;
 
 use freshet_format::Undefined;
 
-use crate::time::MILLISECOND_NS;
-use crate::value::civil_time;
+use crate::time::{MILLISECOND_NS, civil_time};
 use crate::{Field, Float, Scalar, ScalarType, Schema};
 
 /// A value that is worked out for each row. Binding has checked the types of its operands.

@@ -6,14 +6,19 @@
 use std::fmt;
 
 use jiff::SignedDuration;
+use jiff::civil::DateTime;
 use serde::{Deserialize, Serialize};
 
-use crate::value::UNIX_EPOCH;
-
+pub(crate) const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 pub(crate) const MILLISECOND_NS: i128 = 1_000_000;
 /// About 282 years. Beyond so many nanoseconds from 1970, a tick is a microsecond.
 const EXACT_NS: i128 = 8_900_000_000_000_000_000;
 const FAR_TICK_NS: i128 = 1000;
+
+/// The date and time in UTC, that many milliseconds since 1970.
+pub(crate) fn civil_time(milliseconds: i64) -> DateTime {
+    UNIX_EPOCH.saturating_add(SignedDuration::from_millis(milliseconds))
+}
 
 /// How much of a time an attribute keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -67,8 +72,6 @@ impl fmt::Display for FineTime {
 
 #[cfg(test)]
 mod tests {
-    use crate::request::parse_nanoseconds;
-
     use super::*;
 
     #[test]
@@ -83,7 +86,8 @@ mod tests {
             ("9999-12-31T23:59:59.999999", "999", "000"),
         ];
         let times = cases.map(|(start, given, kept)| {
-            let time_ns = parse_nanoseconds(&format!("{start}{given}Z")).unwrap();
+            let time: DateTime = format!("{start}{given}").parse().unwrap();
+            let time_ns = time.duration_since(UNIX_EPOCH).as_nanos();
             let time = FineTime::of_nanoseconds(time_ns);
             assert_eq!(time.to_string(), format!("{start}{kept}Z"));
             time

@@ -3,8 +3,6 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use jiff::SignedDuration;
-use jiff::civil::DateTime;
 use serde::{Deserialize, Serialize};
 
 use crate::time::MILLISECOND_NS;
@@ -152,13 +150,6 @@ impl Scalar {
             Self::Bytes(bytes) => 4 + bytes.len() as u64,
         }
     }
-}
-
-pub(crate) const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
-
-/// The date and time in UTC, that many milliseconds since 1970.
-pub(crate) fn civil_time(milliseconds: i64) -> DateTime {
-    UNIX_EPOCH.saturating_add(SignedDuration::from_millis(milliseconds))
 }
 
 /// A totally ordered float, in which the two zeros are equal.

@@ -1,6 +1,6 @@
 //! Remembers which rows each recent search by `ANN` has shown, in case it was the first of several pages.
 //!
-//! A later page is [fitted](QueryRequest::fit_to) to those. It may come to another node than the first did, so it asks
+//! A later page is [fitted](Reordering) to those. It may come to another node than the first did, so it asks
 //! the others that could have answered that. If none remembers it, the page is simply cut from the true ranking.
 //!
 //! Nearly every search is remembered, and few are ever looked for. So remembering only appends to a queue, which is
@@ -10,17 +10,16 @@ use std::collections::VecDeque;
 use std::hash::Hash;
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, Wire};
-use freshet_host::Instant;
+use freshet_cluster::{Cluster, Incarnation, Wire};
+use freshet_host::{Host, Instant};
 use freshet_model::QueryOutcome;
-use freshet_model::request::{FirstPage, PageKey, QueryRequest, Reordering, Subquery};
+use freshet_model::request::{FirstPage, PageKey, QueryRequest, Reordering, is_later_page};
 use freshet_storage::features::FORMAT_9;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::forward::Message;
-use crate::handler::Owner;
 
 /// A full queue takes 104 KiB. So each search thread has 6.5 MiB, for its latest 65,000 searches of ten rows.
 const QUEUES_PER_THREAD: usize = 64;
@@ -83,8 +82,8 @@ impl FirstPages {
         now: Instant,
     ) {
         for (query, answer) in request.0.iter().zip(&outcome.answers) {
-            if let Some(key) = query.page_key(&scope).filter(|_| !query.is_later_page()) {
-                let page = query.first_page(answer.rows(), &outcome.stamps);
+            if let Some(key) = PageKey::of(query, &scope).filter(|_| !is_later_page(query)) {
+                let page = FirstPage::of(query, answer.rows(), &outcome.stamps);
                 self.queue_of(key).lock().push(key, page, now);
             }
         }
@@ -148,19 +147,19 @@ pub(crate) struct Fitted {
 impl Fitted {
     /// Whether [`Self::new`] could have anything to do for `request`.
     pub(crate) fn concerns(request: &QueryRequest) -> bool {
-        request.0.iter().any(Subquery::is_later_page)
+        request.0.iter().any(is_later_page)
     }
 
     /// Fits `request` to the first pages that this node or one of the `others` has answered for `scope`.
     pub(crate) async fn new(
-        Owner { host, cluster, first_pages, .. }: &Owner,
+        (host, cluster, first_pages): (&Host, &Cluster, &FirstPages),
         scope: impl Hash,
         request: &QueryRequest,
         mut others: Vec<Incarnation>,
     ) -> Option<Box<Self>> {
-        let later = request.0.iter().enumerate().filter(|(_, query)| query.is_later_page());
+        let later = request.0.iter().enumerate().filter(|(_, query)| is_later_page(query));
         let (numbers, keys): (Vec<_>, Vec<_>) =
-            later.filter_map(|(number, query)| Some((number, query.page_key(&scope)?))).unzip();
+            later.filter_map(|(number, query)| Some((number, PageKey::of(query, &scope)?))).unzip();
         if keys.is_empty() {
             return None;
         }
@@ -178,14 +177,16 @@ impl Fitted {
             }
         }
         let mut request = request.clone();
-        let fit = |(number, first): (usize, Option<Recalled>)| request.fit_to(number, first?.page);
+        let fit = |(number, first): (usize, Option<Recalled>)| {
+            Reordering::widening(&mut request, number, first?.page)
+        };
         let reorderings = Vec::from_iter(numbers.into_iter().zip(best).filter_map(fit));
         (!reorderings.is_empty()).then(|| Box::new(Self { request, reorderings }))
     }
 
-    /// Makes the `outcome` of its request that of the request as it was `asked`.
-    pub(crate) fn apply(&self, asked: &QueryRequest, outcome: &mut QueryOutcome) {
-        self.reorderings.iter().for_each(|it| it.apply(asked, outcome));
+    /// Makes the `outcome` of its request that of the request as it was asked.
+    pub(crate) fn apply(&self, outcome: &mut QueryOutcome) {
+        self.reorderings.iter().for_each(|it| it.apply(outcome));
     }
 }
 

@@ -14,8 +14,7 @@ use jiff::fmt::temporal::Pieces;
 
 use super::excerpt;
 use super::limits::{MAX_BYTES_VALUE, MAX_NUMBER_CHARS};
-use crate::time::MILLISECOND_NS;
-use crate::value::{UNIX_EPOCH, civil_time};
+use crate::time::{MILLISECOND_NS, UNIX_EPOCH, civil_time};
 use crate::{FineTime, Float, Scalar, ScalarType, Value, ValueType, Vector};
 
 /// Roughly what one value takes to convert, and to sort if it is in a list.
@@ -290,7 +289,7 @@ pub fn parse_datetime(text: &str) -> Option<i64> {
 
 /// Nanoseconds since 1970. It goes through civil time, since the library's instants end a day
 /// before `9999-12-31`, which clients use for "never".
-pub(crate) fn parse_nanoseconds(text: &str) -> Option<i128> {
+fn parse_nanoseconds(text: &str) -> Option<i128> {
     let pieces = Pieces::parse(text).ok()?;
     let offset_ms = pieces.to_numeric_offset().map_or(0, |offset| offset.seconds()) * 1000;
     if pieces.time_zone_annotation().is_some() || offset_ms.abs() >= DAY_MS {

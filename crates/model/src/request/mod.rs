@@ -58,13 +58,11 @@ pub use enclosing::enclose;
 pub use envelope::{Confinement, Envelope};
 pub use expression::{Expression, Operand, SelectRequest};
 pub use joint::JointSchema;
-#[cfg(test)]
-pub(crate) use literal::parse_nanoseconds;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use load::{LoadId, LoadPart, LoadRefusal, LoadStatus, LoadStep, LoadTerms};
 pub use naming::{NamespaceKeys, put_namespace};
 pub use packed::Weights;
-pub use paging::{FirstPage, PageKey, Reordering};
+pub use paging::{FirstPage, PageKey, Reordering, is_later_page};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
     Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery, Trim,

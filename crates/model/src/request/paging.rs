@@ -54,9 +54,16 @@ fn last_stamp(stamps: &Stamps) -> Option<i64> {
     }
 }
 
-impl Subquery {
-    /// `None` unless it ranks by `ANN`, with no cursor. `scope` stands for the namespaces that it searches.
-    pub fn page_key(&self, scope: impl Hash) -> Option<PageKey> {
+/// Whether `query` is, or is a part of, a page that has an `offset` above 0.
+pub fn is_later_page(query: &Subquery) -> bool {
+    query.is_in_later_fusion
+        || matches!(query.output, OutputRequest::Rows { offset: 1.., .. })
+        || query.trim.as_ref().and_then(|it| it.collapse).is_some_and(|it| it.offset > 0)
+}
+
+impl PageKey {
+    /// `None` unless `query` ranks by `ANN`, with no cursor. `scope` stands for the namespaces that it searches.
+    pub fn of(query: &Subquery, scope: impl Hash) -> Option<Self> {
         let OutputRequest::Rows {
             rank_by: RankBy::Nearest { name, vector, exact: false, .. },
             after: None,
@@ -64,65 +71,66 @@ impl Subquery {
             limit,
             per,
             ..
-        } = &self.output
+        } = &query.output
         else {
             return None;
         };
-        let filters = (&self.filter, self.confinement().map(|it| &it.filter));
+        let filters = (&query.filter, query.confinement().map(|it| &it.filter));
         let ranking =
             FixedState::default().hash_one((scope, name, vector.0.as_bytes(), per, filters));
-        Some(PageKey { ranking, offset: *offset, limit: *limit })
+        Some(Self { ranking, offset: *offset, limit: *limit })
     }
+}
 
-    /// Whether it is, or is a part of, a page that has an `offset` above 0.
-    pub fn is_later_page(&self) -> bool {
-        self.is_in_later_fusion
-            || matches!(self.output, OutputRequest::Rows { offset: 1.., .. })
-            || self.trim.as_ref().and_then(|it| it.collapse).is_some_and(|it| it.offset > 0)
-    }
-
-    /// What to remember of it as a first page, if its answer has these `rows` and `stamps`.
-    pub fn first_page<'a>(
-        &self,
+impl FirstPage {
+    /// What to remember of `query`, whose answer has these `rows` and `stamps`.
+    pub fn of<'a>(
+        query: &Subquery,
         rows: &'a [Row],
         stamps: &Stamps,
     ) -> FirstPage<impl ExactSizeIterator<Item = u32> + use<'a>> {
         // What `cluster_share` finds may lie anywhere in the true ranking.
-        let stamp = last_stamp(stamps).filter(|_| !self.is_page && self.cluster_share.is_none());
+        let stamp = last_stamp(stamps).filter(|_| !query.is_page && query.cluster_share.is_none());
         let listed = if stamp.is_some() { rows } else { &[] };
-        let ids = listed.iter().map(hash_of);
-        FirstPage { ids, stamp: stamp.unwrap_or_default() }
+        FirstPage { ids: listed.iter().map(hash_of), stamp: stamp.unwrap_or_default() }
     }
 }
 
-/// What is left to do to the answer of a query that has been [widened](QueryRequest::fit_to).
+/// What is left to do to the answer of a query that has been widened.
 pub struct Reordering {
     query: usize,
     offset: usize,
     limit: usize,
+    returns_stamps: bool,
     /// Its ids ascend.
     first: FirstPage,
 }
 
-impl QueryRequest {
+impl Reordering {
     /// Has the query with that `number` read the start of its ranking too, unless the `first` page cannot matter to it.
-    pub fn fit_to(&mut self, number: usize, mut first: FirstPage) -> Option<Reordering> {
-        let query = self.0.get_mut(number)?;
-        let OutputRequest::Rows { offset, limit, .. } = &mut query.output else { return None };
+    pub fn widening(
+        request: &mut QueryRequest,
+        number: usize,
+        mut first: FirstPage,
+    ) -> Option<Self> {
+        let query = request.0.get_mut(number)?;
+        let OutputRequest::Rows { offset, limit, attributes, .. } = &mut query.output else {
+            return None;
+        };
         let reach = first.ids.len() + first.ids.len() / SLACK_DIVISOR + LEAST_SLACK;
         if first.ids.is_empty() || *offset >= reach {
             return None;
         }
         first.ids.sort_unstable();
-        let reordering = Reordering { query: number, offset: *offset, limit: *limit, first };
+        let returns_stamps = matches!(attributes, Attributes::Only(names) if names.iter().any(|it| it == WRITTEN_AT));
+        let reordering =
+            Self { query: number, offset: *offset, limit: *limit, returns_stamps, first };
         (*offset, *limit, query.reads_stamps) = (0, reach.max(*offset + *limit), true);
         Some(reordering)
     }
-}
 
-impl Reordering {
-    /// Cuts the page that was asked for out of the widened answer. `asked` is the request as it came.
-    pub fn apply(&self, asked: &QueryRequest, outcome: &mut QueryOutcome) {
+    /// Cuts the page that was asked for out of the widened answer.
+    pub fn apply(&self, outcome: &mut QueryOutcome) {
         let Some(Answer::Rows(rows)) = outcome.answers.get_mut(self.query) else { return };
         let was_shown = |row: &Row| self.first.ids.binary_search(&hash_of(row)).is_ok();
         let end = rows.iter().rposition(was_shown).map_or(0, |last| last + 1);
@@ -139,16 +147,9 @@ impl Reordering {
         places.iter().skip(self.offset).take(self.limit).for_each(|place| is_kept[*place] = true);
         let mut is_kept = is_kept.into_iter();
         rows.retain(|_| is_kept.next() == Some(true));
-        if !asked.0[self.query].returns_stamps() {
+        if !self.returns_stamps {
             let all = rows.iter_mut().map(|row| &mut row.document.attributes);
             all.for_each(|it| it.retain(|(id, _)| *id != AttributeId::WRITTEN_AT));
         }
-    }
-}
-
-impl Subquery {
-    fn returns_stamps(&self) -> bool {
-        matches!(&self.output, OutputRequest::Rows { attributes: Attributes::Only(names), .. }
-            if names.iter().any(|name| name == WRITTEN_AT))
     }
 }

@@ -223,7 +223,7 @@ impl Subquery {
         self.bind_with(&Binder::for_query(schema, self.confinement()))
     }
 
-    fn confinement(&self) -> Option<&Confinement> {
+    pub(super) fn confinement(&self) -> Option<&Confinement> {
         self.envelope.as_ref()?.confinement.as_ref()
     }
 

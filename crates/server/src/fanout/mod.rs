@@ -20,7 +20,7 @@ use freshet_cluster::Role;
 use freshet_governor::Pool;
 use freshet_host::{Lane, Share};
 use freshet_model::request::limits::MAX_QUERIED_NAMESPACES;
-use freshet_model::request::{Collapsing, excerpt, put_namespace};
+use freshet_model::request::{Collapsing, QueryRequest, excerpt, put_namespace};
 use freshet_model::{Error, Name};
 use http::StatusCode;
 
@@ -28,7 +28,7 @@ use self::run::{Plan, Run, Setback};
 use crate::facts::{Facts, IdLabels};
 use crate::first_pages::Fitted;
 use crate::forward::Request;
-use crate::handler::compress;
+use crate::handler::{Owner, compress};
 use crate::keys::Grant;
 use crate::keys::quotas::Usage;
 use crate::limits::{SMALL_BODY_BYTES, sized};
@@ -94,18 +94,7 @@ async fn answer(
     }
 
     let is_by_prefix = matches!(namespaces, Selection::Prefix(_));
-    let (asked, mut fitted) = (Arc::new(request), None);
-    if Fitted::concerns(&asked) {
-        // Any node may have coordinated the first page.
-        let nodes = owner
-            .cluster
-            .view()
-            .ranked(&template.name, Role::Node)
-            .iter()
-            .map(|it| it.incarnation)
-            .collect();
-        fitted = Box::pin(Fitted::new(owner, &names, &asked, nodes)).await;
-    }
+    let (fitted, asked) = (fit(owner, &names, &request).await, Arc::new(request));
     let plan = Plan {
         template,
         request: fitted.as_ref().map_or_else(|| asked.clone(), |it| Arc::new(it.request.clone())),
@@ -149,7 +138,7 @@ async fn answer(
         }
         (None, _) => merging::outcome_of_nothing(&plan.request),
     };
-    fitted.into_iter().for_each(|it| it.apply(&asked, &mut outcome));
+    fitted.into_iter().for_each(|it| it.apply(&mut outcome));
     owner.first_pages.note(&plan.names, &asked, &outcome, began);
     asked.finish(&mut outcome.answers)?;
     if let Some(collapsing) = Collapsing::of(&asked) {
@@ -167,6 +156,17 @@ async fn answer(
     let render = move || memory.cover(|| Facts::render_query(&clock, &outcome, form, id_labels));
     let (body, facts) = sized(host, Lane::Query, bytes, render).await.map_err(Error::from)?;
     Ok(compress(host, Reply { facts, ..Reply::ok(body) }, accepts_gzip).await)
+}
+
+/// Any node may have coordinated the first page that a later one follows.
+async fn fit(owner: &Owner, names: &[Name], request: &QueryRequest) -> Option<Box<Fitted>> {
+    if !Fitted::concerns(request) {
+        return None;
+    }
+    let Owner { host, cluster, first_pages, .. } = owner;
+    let nodes =
+        cluster.view().ranked(&placeholder(), Role::Node).iter().map(|it| it.incarnation).collect();
+    Box::pin(Fitted::new((host, cluster, first_pages), names, request, nodes)).await
 }
 
 /// The full names, in ascending order. A prefix selects just those that a listing would show the key.

@@ -243,7 +243,8 @@ impl Owner {
         if Fitted::concerns(query) {
             let replicas = self.namespaces.replica_set(&call.name);
             let replicas = Vec::from_iter(replicas.iter().flat_map(|it| it.nodes()));
-            fitted = apart(|| Fitted::new(self, call.name.as_str(), query, replicas)).await;
+            let node = (&self.host, &self.cluster, &self.first_pages);
+            fitted = apart(|| Fitted::new(node, call.name.as_str(), query, replicas)).await;
         }
         let searched = fitted.as_ref().map_or(query, |it| &it.request);
         let mut outcome = if work.as_follower {
@@ -251,7 +252,7 @@ impl Owner {
         } else {
             self.namespaces.query(call, searched).await?
         };
-        fitted.into_iter().for_each(|it| it.apply(query, &mut outcome));
+        fitted.into_iter().for_each(|it| it.apply(&mut outcome));
         self.first_pages.note(call.name.as_str(), query, &outcome, work.began);
         query.finish(&mut outcome.answers)?;
         if let Some(collapsing) = Collapsing::of(query) {
