@@ -171,6 +171,9 @@ pub struct Attribute {
     pub filterable: bool,
     /// The `full_text_search` setting as JSON text; see [`Self::text_options`]. This too can change.
     pub full_text_search: Option<String>,
+    /// Whether the tokenizers for Chinese, Japanese and Korean normalise its text. It needs `format-9`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub normalizes: bool,
     /// Whether it takes `Glob` and `IGlob`, even if it is not filterable.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub glob: bool,
@@ -208,6 +211,7 @@ impl Attribute {
             array,
             filterable: true,
             full_text_search: None,
+            normalizes: false,
             glob: false,
             regex: false,
             fuzzy: false,
@@ -221,7 +225,9 @@ impl Attribute {
 
     /// How its text is searched, unless it is not or this build cannot read the setting.
     pub fn text_options(&self) -> Option<TextOptions> {
-        TextOptions::parse(self.full_text_search.as_ref()?, None).ok()
+        let mut options = TextOptions::parse(self.full_text_search.as_ref()?, None).ok()?;
+        options.normalizes = self.normalizes;
+        Some(options)
     }
 
     /// The type of its values.

@@ -72,6 +72,11 @@ impl Schema {
         self.stamps_rows || self.has_newer_types() || self.has_newer_tokenizer()
     }
 
+    /// The same for `format-9`. Rows may still hold a dropped attribute's values.
+    pub fn needs_format_9(&self) -> bool {
+        self.attributes.iter().any(|it| it.element == ScalarType::FineTime || it.normalizes)
+    }
+
     pub(super) fn has_newer_tokenizer(&self) -> bool {
         self.attributes.iter().filter_map(Attribute::text_options).any(|it| it.is_east_asian())
     }

@@ -7,7 +7,8 @@ use super::by_text::{add_stand_in, vectors_of};
 use super::limits::MAX_ATTRIBUTES_EVER;
 use super::{OutputRequest, QueryRequest, excerpt};
 use crate::{
-    Attribute, Computation, Error, Name, Output, Query, ScalarType, Schema, VectorAttribute, refuse,
+    Attribute, Computation, Error, Name, Output, Query, ScalarType, Schema, Score, VectorAttribute,
+    refuse,
 };
 
 /// Together with one namespace's own, they must still have a [`VectorId`](crate::VectorId) each.
@@ -40,6 +41,8 @@ enum Respect {
     Metric,
     Model,
     FullTextSearch,
+    /// Only some normalise its Chinese, Japanese or Korean.
+    Normalization,
     Filterable,
     Glob,
     Regex,
@@ -126,7 +129,11 @@ impl<'a> JointSchema<'a> {
         if is_refined {
             ours.element = ScalarType::FineTime;
         }
-        let searching = |it: &Attribute| it.text_options().map(|it| (it.analysis(), it.parameters));
+        let searching = |it: &Attribute| {
+            let mut options = it.text_options()?;
+            options.normalizes = false;
+            Some((options.analysis(), options.parameters))
+        };
         let differences = [
             (
                 Respect::Type,
@@ -141,6 +148,7 @@ impl<'a> JointSchema<'a> {
             (Respect::Width, is_widened),
             (Respect::Precision, is_refined),
             (Respect::FullTextSearch, searching(ours) != searching(theirs)),
+            (Respect::Normalization, ours.normalizes != theirs.normalizes),
             (Respect::Filterable, ours.filterable != theirs.filterable),
             (Respect::Glob, ours.glob != theirs.glob),
             (Respect::Regex, ours.regex != theirs.regex),
@@ -149,6 +157,7 @@ impl<'a> JointSchema<'a> {
         if ours.full_text_search.is_none() {
             ours.full_text_search.clone_from(&theirs.full_text_search);
         }
+        ours.normalizes |= theirs.normalizes;
         ours.filterable |= theirs.filterable;
         ours.glob |= theirs.glob;
         ours.regex |= theirs.regex;
@@ -213,7 +222,9 @@ impl<'a> JointSchema<'a> {
             request.bind(&narrowed).is_ok()
         };
         let harmless = Vec::from_iter(1..=self.clashes.len()).partition_point(does_without);
-        let is_returned = |it: &&Clash| self.shows_in_rows(&queries, it);
+        let is_returned = |it: &&Clash| {
+            self.shows_in_rows(&queries, it) || self.changes_terms(request, &queries, it)
+        };
         if let Some(clash) = self.clashes.get(harmless).or(self.clashes.iter().find(is_returned)) {
             refuse!(
                 "the schemas clash: '{}' differs from another namespace in the {} of `{}`",
@@ -223,6 +234,22 @@ impl<'a> JointSchema<'a> {
             );
         }
         Ok((self.schema, queries))
+    }
+
+    /// Whether the namespaces would count different words for the keywords of `request`, which is `bound`.
+    fn changes_terms(&self, request: &QueryRequest, bound: &[Query], clash: &Clash) -> bool {
+        let terms = |queries: &[Query]| {
+            let leaves = queries.iter().flat_map(Query::scores).flat_map(Score::leaves);
+            Vec::from_iter(leaves.filter_map(|leaf| match leaf {
+                Score::Bm25(query) => Some(query.terms.clone()),
+                _ => None,
+            }))
+        };
+        clash.respect == Respect::Normalization && {
+            let mut narrowed = self.schema.clone();
+            clash.withdraw(&mut narrowed);
+            request.bind(&narrowed).is_ok_and(|other| terms(&other) != terms(bound))
+        }
     }
 
     fn shows_in_rows(
@@ -274,6 +301,7 @@ impl Clash {
             | Respect::Metric
             | Respect::Model => attribute.dropped = true,
             Respect::FullTextSearch => attribute.full_text_search = None,
+            Respect::Normalization => attribute.normalizes = false,
             Respect::Filterable => attribute.filterable = false,
             Respect::Glob => attribute.glob = false,
             Respect::Regex => attribute.regex = false,
@@ -291,6 +319,9 @@ impl Respect {
             Self::Metric => "`distance_metric`",
             Self::Model => "model",
             Self::FullTextSearch => "`full_text_search` setting",
+            Self::Normalization => {
+                "normalisation, which declaring `full_text_search` again turns on,"
+            }
             Self::Filterable => "`filterable` setting",
             Self::Glob => "`glob` setting",
             Self::Regex => "`regex` setting",

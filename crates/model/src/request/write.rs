@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::binder::{Binder, Purpose};
 use super::brought::Brought;
 use super::deriving::{add_paths_to, guards_of_widening};
+use super::format_9::{check_precisions, use_format_9};
 use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS, MAX_SHORT_ID_BYTES};
 use super::packed::to_packed;
 use super::row_text::check_row;
@@ -13,8 +14,8 @@ use super::table::{check_distinct, check_value_count};
 use super::{Declaration, DeclaredType, Expression, Literal, Supplied, Table, VECTOR, embedding};
 use crate::{
     Affected, ArrayEdit, Attribute, AttributeId, Batch, Condition, Document, Encryption, Error,
-    Filter, Guard, Id, Metric, Name, Patch, ScalarType, Schema, Selection, TimePrecision, Value,
-    Vector, VectorAttribute, Vectors, WriteOutcome, refuse, too_close_to_tell,
+    Filter, Guard, Id, Metric, Name, Patch, ScalarType, Schema, Selection, Value, Vector,
+    VectorAttribute, Vectors, WriteOutcome, refuse, too_close_to_tell,
 };
 
 /// The parts of a write, as the client gave them.
@@ -164,15 +165,15 @@ impl WriteRequest {
     /// adds. `Ok(None)` means that it neither creates the namespace nor fails: the reply is then
     /// [`Self::empty_outcome`]. Borrowed, because a write is bound again if its owner changes.
     pub fn bind(&self, name: &Name, schema: Option<&Arc<Schema>>) -> Result<Option<Batch>, Error> {
-        self.bind_keeping(name, schema, TimePrecision::Milliseconds)
+        self.bind_in(name, schema, false)
     }
 
-    /// As [`Self::bind`], where a new attribute's times can be kept with the `finest` precision.
-    pub fn bind_keeping(
+    /// As [`Self::bind`], in a cluster that may have `format-9` on.
+    pub fn bind_in(
         &self,
         name: &Name,
         schema: Option<&Arc<Schema>>,
-        finest: TimePrecision,
+        has_format_9: bool,
     ) -> Result<Option<Batch>, Error> {
         let operations = &self.0;
         let exists_after = schema.is_some() || self.creates();
@@ -189,7 +190,10 @@ impl WriteRequest {
             None => Arc::new(operations.blank_schema()),
         };
         let mut schema = operations.declare_all(before.clone())?;
-        operations.settle_precisions(&mut schema, &before, finest)?;
+        if has_format_9 && let Some(declarations) = &operations.schema {
+            use_format_9(declarations, &mut schema, &before);
+        }
+        check_precisions(operations.declarations(), &schema, has_format_9)?;
         self.1.declare(operations, &before, &mut schema)?;
         if schema.unsettled {
             // There is no row to patch or delete, so those are only checked, and imply no type. Its

@@ -39,6 +39,9 @@ pub struct Analysis {
     /// The language whose spelling the `legal` tokenizer follows, unless that is English.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) spelling: Option<Language>,
+    /// Whether [`Tokenizer::Kuromoji`] gives characters one form first. The version says so in the name.
+    #[serde(skip)]
+    pub(super) normalizes: bool,
 }
 
 impl Analysis {
@@ -51,6 +54,7 @@ impl Analysis {
     pub(super) fn version(&self) -> u32 {
         match self.tokenizer {
             Tokenizer::Legal => 7,
+            _ if self.normalizes => 5,
             _ if self.folds_both_ways() => 4,
             _ if self.ascii_folding => 3,
             _ => 2,
@@ -108,6 +112,7 @@ impl Analysis {
             stemming: None,
             ascii_folding: false,
             spelling: None,
+            normalizes: false,
         }
     }
 

@@ -51,6 +51,15 @@ pub fn has_unrevised_tokens(analysis: &Analysis, text: &str) -> bool {
 
 /// Whether every earlier version gave `text` the tokens that it has now, but for unstemmed words.
 pub fn has_earlier_tokens(analysis: &Analysis, text: &str) -> bool {
+    if analysis.normalizes {
+        let [earlier, now] = [false, true].map(|normalizes| {
+            let mut all = String::new();
+            Analysis { normalizes, ..*analysis }
+                .split([text], |words, _| all.extend([&words[0].text, "\n"]));
+            all
+        });
+        return earlier == now;
+    }
     if analysis.tokenizer == Tokenizer::Legal {
         let plain = PlainText::new(text, analysis.orthography(), false);
         let straight = text.chars().map(|it| if matches!(it, '‘' | '’') { '\'' } else { it });

@@ -45,6 +45,9 @@ pub struct TextOptions {
     case_sensitive: bool,
     ascii_folding: bool,
     max_token_length: Option<u8>,
+    /// See [`Attribute::normalizes`](crate::Attribute::normalizes). No client chooses it.
+    #[serde(skip)]
+    pub(crate) normalizes: bool,
     /// The options that no index depends on.
     #[serde(flatten)]
     pub parameters: Bm25Parameters,
@@ -92,6 +95,7 @@ impl TextOptions {
             case_sensitive: given.case_sensitive.unwrap_or(!splits),
             ascii_folding: given.ascii_folding.unwrap_or(false),
             max_token_length: splits.then_some(length as u8),
+            normalizes: false,
             parameters: Bm25Parameters {
                 k1: given.k1.unwrap_or(1.2),
                 b: given.b.unwrap_or(0.75),
@@ -133,7 +137,7 @@ impl TextOptions {
     }
 
     pub(crate) fn is_east_asian(&self) -> bool {
-        self.analysis().tokenizer == Tokenizer::Kuromoji
+        matches!(self.tokenizer, Tokenizer::Kuromoji | Tokenizer::Smartcn | Tokenizer::Nori)
     }
 
     /// As a schema stores them. Equal options give equal text.
@@ -156,6 +160,7 @@ impl TextOptions {
             ascii_folding: self.ascii_folding,
             spelling: (self.language)
                 .filter(|it| self.tokenizer == Tokenizer::Legal && *it != Language::English),
+            normalizes: self.normalizes && self.is_east_asian(),
         }
     }
 }

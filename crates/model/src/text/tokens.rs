@@ -12,7 +12,7 @@ use super::analysis::{Analysis, Tokenizer};
 use super::east_asian;
 use super::filters::{token_in, token_of};
 use super::language::Language;
-use super::legal::{self, PlainText};
+use super::legal::{self, Orthography, PlainText};
 use super::words::{MAX_SPAN, Word, join, split_at_boundaries};
 
 /// Where a token is. The high half counts an array's elements, and the low half the words in one,
@@ -239,6 +239,12 @@ impl Analysis {
         let mut visit_at = |bytes: Range<usize>| visit(&[Word::at(text, bytes.clone())], bytes);
         match self.tokenizer {
             Tokenizer::WordV3 | Tokenizer::WordV4 => split_at_boundaries(text, visit_at),
+            _ if self.normalizes => {
+                let plain = PlainText::new(text, Orthography::NEUTRAL, with_sources);
+                east_asian::split(plain.as_str(), |bytes| {
+                    visit(&[Word::at(plain.as_str(), bytes.clone())], plain.source_of(bytes));
+                });
+            }
             Tokenizer::Kuromoji | Tokenizer::Smartcn | Tokenizer::Nori => {
                 east_asian::split(text, visit_at)
             }

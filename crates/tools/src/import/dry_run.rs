@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use freshet_api::{Write, parse_write, summarise_schema};
 use freshet_model::request::Supplied;
 use freshet_model::request::limits::MAX_DIMENSIONS;
-use freshet_model::{Error, Name, Schema, TimePrecision, Vector, Wanted};
+use freshet_model::{Error, Name, Schema, Vector, Wanted};
 use serde_json::Value;
 use tokio::sync::mpsc;
 
@@ -60,7 +60,7 @@ pub(super) fn bind(
     };
     // Each round supplies all that was wanted, and there are only so many models.
     let bound = loop {
-        match write.bind_keeping(name, schema, TimePrecision::Nanoseconds) {
+        match write.bind_in(name, schema, true) {
             Err(Error::Unembedded(wanted)) => {
                 wanted.iter().for_each(|it| stand_in(it, Arc::make_mut(&mut write).supplied()));
             }

@@ -136,3 +136,62 @@ fn an_attribute_from_before_finer_times_goes_on_cutting_them_beside_a_new_one() 
         },
     );
 }
+
+#[test]
+fn east_asian_text_is_normalised_once_that_is_declared_and_before_it_is_indexed_again() {
+    let texts = [
+        "ＡＰＩの仕様",
+        "APIの仕様",
+        "ﾃﾞｰﾀﾍﾞｰｽ",
+        "\u{1107}\u{1165}\u{11b8}\u{110b}\u{1173}\u{11af}",
+        "契約",
+    ];
+    tell(
+        |_| {},
+        async |client| {
+            let (world, feature) = (&client.fleet.world, features::FORMAT_9.name);
+            let ask =
+                async |path: &str, body| client.try_to_manage("POST", path.into(), body).await;
+            let found = async |word: &str| {
+                let why = json!({"why": ["Highlight", "text", {"include_offsets": "codepoints"}]});
+                let query = json!({"rank_by": ["text", "BM25", word], "top_k": 9, "compute_attributes": why});
+                let rows = ask("/v2/namespaces/m/query", query).await.1["rows"].take();
+                let found = |row: &Value| json!([row["id"], row["why"][0]["match_ranges"][0]]);
+                Value::from_iter(rows.as_array().unwrap().iter().map(found))
+            };
+            world.change_roster(|roster| _ = roster.features.remove(feature));
+            sleep(ms(10_000)).await;
+            let schema =
+                json!({"text": {"type": "string", "full_text_search": {"tokenizer": "nori"}}});
+            let rows =
+                json!({"schema": schema, "upsert_columns": {"id": [0, 1, 2, 3, 4], "text": texts}});
+            for name in ["m", "old"] {
+                write(client, name, rows.clone()).await.unwrap();
+                client.await_index(name).await;
+            }
+            world.change_roster(|roster| _ = roster.features.insert(feature.into()));
+            sleep(ms(10_000)).await;
+            assert_eq!(found("api").await, json!([[1, [0, 3]]]));
+
+            write(client, "m", json!({"schema": {"text": {"full_text_search": true}}}))
+                .await
+                .unwrap();
+            for _ in 0..2 {
+                for (word, expected) in [
+                    ("api", json!([[0, [0, 3]], [1, [0, 3]]])),
+                    ("ＡＰＩ", json!([[0, [0, 3]], [1, [0, 3]]])),
+                    ("データベース", json!([[2, [0, 8]]])),
+                    ("법", json!([[3, [0, 3]]])),
+                    ("契約", json!([[4, [0, 2]]])),
+                ] {
+                    assert_eq!(found(word).await, expected, "{word}");
+                }
+                client.await_index("m").await;
+            }
+            for (word, status) in [("契約，api", 200), ("ＡＰＩ", 400)] {
+                let query = json!({"namespaces": ["m", "old"], "rank_by": ["text", "BM25", word], "top_k": 9});
+                assert_eq!(ask("/v2/query", query).await.0, status, "{word}");
+            }
+        },
+    );
+}

@@ -140,6 +140,9 @@ fn is_invisible(character: char) -> bool {
 }
 
 impl Orthography {
+    /// It follows no language, and leaves case to the filters.
+    pub const NEUTRAL: Self = Self { language: None, ignores_case: false };
+
     /// Writes the one form of `cluster`, which stands between `before` and `rest`, to `out`.
     fn respell(self, before: &str, cluster: &str, rest: &str, out: &mut String) {
         let Some(first) = cluster.chars().next() else { return };

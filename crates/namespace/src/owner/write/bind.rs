@@ -12,7 +12,7 @@ use std::time::Duration;
 use freshet_governor::{Pool, Reservation, UNCHARGED_REQUEST_BYTES, within};
 use freshet_host::{Host, Lane, Share};
 use freshet_model::request::WriteRequest;
-use freshet_model::{Batch, Error, Name, Schema, TimePrecision};
+use freshet_model::{Batch, Error, Name, Schema};
 use freshet_storage::features::FORMAT_9;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -45,15 +45,12 @@ pub(crate) async fn bind(
     held_bytes: u64,
 ) -> Outcome {
     let memory = reserve(context, held_bytes);
-    let means = (&context.host, &context.inline_writes, finest_precision(context));
+    let means = (&context.host, &context.inline_writes, has_format_9(context));
     bind_within(means, name, request, schema, memory).await
 }
 
-fn finest_precision(context: &Context) -> TimePrecision {
-    match context.cluster.view().roster.is_on(FORMAT_9) {
-        true => TimePrecision::Nanoseconds,
-        false => TimePrecision::Milliseconds,
-    }
+fn has_format_9(context: &Context) -> bool {
+    context.cluster.view().roster.is_on(FORMAT_9)
 }
 
 /// The memory counts against the key of the current task, whose request has `held_bytes` already.
@@ -62,14 +59,14 @@ fn reserve(context: &Context, held_bytes: u64) -> Reservation {
 }
 
 async fn bind_within(
-    (host, budget, finest): (&Host, &InlineBudget, TimePrecision),
+    (host, budget, has_format_9): (&Host, &InlineBudget, bool),
     name: &Name,
     request: &Arc<WriteRequest>,
     schema: &Option<Arc<Schema>>,
     memory: Reservation,
 ) -> Outcome {
     // The size leaves out filters, and a short one can take long to compile.
-    let bind = || request.bind_keeping(name, schema.as_ref(), finest);
+    let bind = || request.bind_in(name, schema.as_ref(), has_format_9);
     let inline = || within(INLINE_BIND_TIME, UNCHARGED_REQUEST_BYTES, bind);
     let is_brief = request.logical_bytes() < INLINE_BIND_BYTES && budget.has_room(host);
     if let Some(batch) = is_brief.then(|| budget.spend(host, inline)).flatten() {
@@ -77,7 +74,7 @@ async fn bind_within(
     }
     let (request, name, schema) = (request.clone(), name.clone(), schema.clone());
     let metered = move || {
-        let batch = memory.cover(|| request.bind_keeping(&name, schema.as_ref(), finest))??;
+        let batch = memory.cover(|| request.bind_in(&name, schema.as_ref(), has_format_9))??;
         Ok(batch.map(|batch| Bound { batch: Arc::new(batch), _memory: Some(Arc::new(memory)) }))
     };
     host.compute(Lane::Write, metered).await
@@ -93,9 +90,9 @@ impl FirstBinding {
     pub fn new(context: &Context, call: &Call, request: Arc<WriteRequest>) -> Self {
         let (host, name) = (context.host.clone(), call.name.clone());
         let (memory, budget) = (reserve(context, call.held_bytes), context.inline_writes.clone());
-        let finest = finest_precision(context);
+        let has_format_9 = has_format_9(context);
         let bound = async move {
-            bind_within((&host, &budget, finest), &name, &request, &None, memory).await
+            bind_within((&host, &budget, has_format_9), &name, &request, &None, memory).await
         };
         Self(bound.boxed().shared())
     }
