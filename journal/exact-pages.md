@@ -28,4 +28,4 @@ The cost: a client that omits `offset` from its first page can meet a repeat on 
 depend on what is cached, and on how its threads interleave.
 
 A hit's encoding is frozen, so the field of its standing stays, unused. Merging now sorts, so it does not matter in which order an older holder sends its hits.
-While a holder of the older build answers, its part of a page is only as exact as it was.
+While a holder of the older build answers, its part of a page is only as exact as it was. That build is `78f40ed8`. Later releases run beside `dae61b6f` at the oldest, whose holders are exact, so nothing asks an older one for `kNN`.

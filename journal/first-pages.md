@@ -29,6 +29,11 @@ Two wrong guesses were caught on paper:
 - To leave out the shown rows by a filter is simpler. But a client that deleted them and then asked for `offset` 10 would get the first ten.
 - A row that is nearer than the shown ones need not have been missed. It may be new, and then belongs on the first page. Its `$written_at` tells. The rows of a spread namespace's holders, and of a query across namespaces, come with no stamp, and count as missed only if nothing has been written since.
 
+## What it costs the main job
+A filtered top 10 of 30,000 real passages of 384 dimensions, on one warm node of the test profile, on a machine that was overloaded about twice.
+A profile of 23,000 samples has 0.3% in remembering and its hashes, which is about 2 µs a query.
+Run side by side four times, the node took 662 µs of CPU a query before and 668 µs after, while single rounds ranged from 551 to 801. Three runs one after the other gave 611 and 720 µs, as the machine's load changed between them.
+
 ## What is left
 In these cases the second page is the true ranking's, so the old repeat can show, in the same 2 of 500 walks:
 - The node has stopped, or the namespace has left it, between the pages.
