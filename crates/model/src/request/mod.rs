@@ -20,6 +20,7 @@ mod enclosing;
 mod envelope;
 mod expression;
 mod extending;
+mod format_9;
 mod joint;
 mod json;
 pub mod limits;
@@ -34,7 +35,6 @@ mod packed;
 mod paging;
 mod paths;
 mod pattern;
-mod precision;
 mod query;
 mod row_text;
 mod schema_change;
@@ -59,13 +59,11 @@ pub use enclosing::enclose;
 pub use envelope::{Confinement, Envelope};
 pub use expression::{Expression, Operand, SelectRequest};
 pub use joint::JointSchema;
-#[cfg(test)]
-pub(crate) use literal::parse_nanoseconds;
 pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use load::{LoadId, LoadPart, LoadRefusal, LoadStatus, LoadStep, LoadTerms};
 pub use naming::{NamespaceKeys, put_namespace};
 pub use packed::Weights;
-pub use paging::{FirstPage, PageKey, Reordering};
+pub use paging::{FirstPage, PageKey, Reordering, is_later_page};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
     Attributes, CursorRequest, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery, Trim,
