@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 834: 4 open, 7 partly fixed, 25 limit, 787 fixed, 11 withdrawn, 0 refuted.
+There are 840: 4 open, 7 partly fixed, 25 limit, 793 fixed, 11 withdrawn, 0 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -58,6 +58,7 @@ There are 834: 4 open, 7 partly fixed, 25 limit, 787 fixed, 11 withdrawn, 0 refu
 | [codes_in_a_list_become_floats](codes_in_a_list_become_floats.md) | fixed | lost data | Codes in PostgreSQL's array became floats |
 | [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
 | [condition_of_another_kind](condition_of_another_kind.md) | fixed | lost data | A condition of the wrong kind was ignored |
+| [copy_between_bucket_and_folder_hides_names](copy_between_bucket_and_folder_hides_names.md) | fixed | lost data | A plain copy between a bucket and a folder silently lacked the names with capitals |
 | [copy_deletes_our_entries](copy_deletes_our_entries.md) | fixed | lost data | The deleted head and floor of an unadopted copy got our entries collected |
 | [copy_lost_in_upgrade](copy_lost_in_upgrade.md) | withdrawn | lost data | During an upgrade, deleting the source of a copy could lose both |
 | [copy_passes_for_lost_namespace](copy_passes_for_lost_namespace.md) | fixed | lost data | A new copy of a template passed for a lost namespace |
@@ -87,6 +88,7 @@ There are 834: 4 open, 7 partly fixed, 25 limit, 787 fixed, 11 withdrawn, 0 refu
 | [following_disowns_a_repaired_namespace](following_disowns_a_repaired_namespace.md) | fixed | lost data | A following backup refused a namespace that was repaired from it |
 | [following_drifts_from_the_bucket](following_drifts_from_the_bucket.md) | fixed | lost data | A following backup read the store's clock only once |
 | [following_misses_a_late_note](following_misses_a_late_note.md) | fixed | lost data | A write whose change note was late reached no following backup |
+| [following_misses_an_erasure](following_misses_an_erasure.md) | fixed | lost data | A following backup did not notice an erasure during its own outage |
 | [following_never_retries_a_key](following_never_retries_a_key.md) | fixed | lost data | A following backup never tried a refused key again |
 | [following_trusts_its_listing](following_trusts_its_listing.md) | fixed | lost data | A following backup did not copy a deleted object again |
 | [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
@@ -123,6 +125,7 @@ There are 834: 4 open, 7 partly fixed, 25 limit, 787 fixed, 11 withdrawn, 0 refu
 | [manuals_nginx_deletes_twice](manuals_nginx_deletes_twice.md) | fixed | lost data | The manual's own nginx settings applied a deletion twice |
 | [mistyped_url_is_a_folder](mistyped_url_is_a_folder.md) | fixed | lost data | A backup to `s3:/bucket` went to a local folder |
 | [named_partitions_lose_their_column](named_partitions_lose_their_column.md) | fixed | lost data | A partition that was named on the command line lost its attribute |
+| [old_copy_destroys_newer_backups](old_copy_destroys_newer_backups.md) | fixed | lost data | After a recovery from an old copy of the bucket, `--keep` removed the newer backups |
 | [old_head_gets_a_load_collected](old_head_gets_a_load_collected.md) | fixed | lost data | Under an old head and floor, `verify` passed and a sweep deleted a load's only segment |
 | [old_head_gets_objects_collected](old_head_gets_objects_collected.md) | fixed | lost data | An owner that believed an old head folded and deleted entries that the true head needed |
 | [old_java_sdk_resends](old_java_sdk_resends.md) | fixed | lost data | A call of the Java SDK before 1.13 could take effect twice |
@@ -149,6 +152,7 @@ There are 834: 4 open, 7 partly fixed, 25 limit, 787 fixed, 11 withdrawn, 0 refu
 | [rerun_of_replacement_undoes_a_write](rerun_of_replacement_undoes_a_write.md) | fixed | lost data | A killed `import --replace` that was run again undid a write made meanwhile |
 | [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |
 | [resend_copies_the_successor](resend_copies_the_successor.md) | fixed | lost data | A long copy succeeded with the rows of the next namespace of its source's name |
+| [restore_across_enabling_is_unseen](restore_across_enabling_is_unseen.md) | fixed | lost data | A restore that spanned the turning on of `format-8` was in no poll or following backup |
 | [restored_cannot_be_undeleted](restored_cannot_be_undeleted.md) | fixed | lost data | The deletion of a restored namespace could not be undone |
 | [retention_without_a_unit_ends_undo](retention_without_a_unit_ends_undo.md) | fixed | lost data | `--retention 30` meant 30 milliseconds |
 | [reused_key](reused_key.md) | fixed | lost data | Another change under a used `Idempotency-Key` got a 200, and was never applied |
@@ -223,6 +227,7 @@ There are 834: 4 open, 7 partly fixed, 25 limit, 787 fixed, 11 withdrawn, 0 refu
 | [delta_folder_brings_back_deleted_rows](delta_folder_brings_back_deleted_rows.md) | fixed | wrong answer | A Delta table's deleted rows were imported |
 | [dropped_description](dropped_description.md) | fixed | wrong answer | After a small node had deleted a namespace, a resent update was answered with the schema of the next one |
 | [duration_becomes_a_bare_integer](duration_becomes_a_bare_integer.md) | fixed | wrong answer | An import made a Parquet duration a bare integer |
+| [east_asian_text_is_not_normalised](east_asian_text_is_not_normalised.md) | fixed | wrong answer | Decomposed Korean, full-width letters and half-width kana matched only themselves |
 | [embed_tool_undoes_a_change_of_schema](embed_tool_undoes_a_change_of_schema.md) | fixed | wrong answer | `freshet embed` undid a change of the schema, or gave a row an old text's vector |
 | [export_sees_only_a_change_of_type](export_sees_only_a_change_of_type.md) | fixed | wrong answer | An export missed a vector's change of model, and a path's of type |
 | [export_spans_a_restore](export_spans_a_restore.md) | fixed | wrong answer | An export, or a resumed import, did not notice a restore |
@@ -366,6 +371,7 @@ There are 834: 4 open, 7 partly fixed, 25 limit, 787 fixed, 11 withdrawn, 0 refu
 | [verify_beside_a_copy](verify_beside_a_copy.md) | fixed | wrong answer | `freshet verify` can call a sound namespace damaged if a copy fills it meanwhile |
 | [verify_beside_following_reports_damage](verify_beside_following_reports_damage.md) | fixed | wrong answer | `verify` and `backups list` took a backup that had expired for a damaged one |
 | [verify_passes_damage](verify_passes_damage.md) | fixed | wrong answer | `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served |
+| [verify_passes_lost_live_keys](verify_passes_lost_live_keys.md) | fixed | wrong answer | `verify` passed a namespace that listings left out |
 | [versus_joined_to_initials](versus_joined_to_initials.md) | fixed | wrong answer | The legal tokenizer joined the `v.` of a caption to the initials before it |
 | [waits_look_busy](waits_look_busy.md) | fixed | wrong answer | Without a lease, a node that was half idle took itself for busy |
 | [weights_cut_short](weights_cut_short.md) | fixed | wrong answer | Extreme weights and constants, and flat curves, put rows out of order |
