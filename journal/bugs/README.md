@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 840: 4 open, 7 partly fixed, 25 limit, 793 fixed, 11 withdrawn, 0 refuted.
+There are 843: 4 open, 7 partly fixed, 25 limit, 796 fixed, 11 withdrawn, 0 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -289,6 +289,7 @@ There are 840: 4 open, 7 partly fixed, 25 limit, 793 fixed, 11 withdrawn, 0 refu
 | [max_dist_misses_equal_vector](max_dist_misses_equal_vector.md) | fixed | wrong answer | Under the cosine, `max_dist: 0` missed an equal vector |
 | [mean_outside_its_values](mean_outside_its_values.md) | fixed | wrong answer | `Avg` could exceed `Max` |
 | [metadata_shows_half_an_update](metadata_shows_half_an_update.md) | fixed | wrong answer | The metadata showed half of an update |
+| [metric_is_not_exported](metric_is_not_exported.md) | fixed | wrong answer | An export lost the metric of a namespace that had no vector yet |
 | [mixed_leases](mixed_leases.md) | fixed | wrong answer | A node without a lease passed on stale answers from an owner that had one |
 | [mixed_traffic](mixed_traffic.md) | fixed | wrong answer | One client's easy queries lowered another's recall |
 | [multi_vector_forgets_its_metric](multi_vector_forgets_its_metric.md) | fixed | wrong answer | A multi-vector lost its metric, or fixed it too early |
@@ -539,6 +540,7 @@ There are 840: 4 open, 7 partly fixed, 25 limit, 793 fixed, 11 withdrawn, 0 refu
 | [export_never_ends_on_a_slow_link](export_never_ends_on_a_slow_link.md) | fixed | lost service | An export, or an import, could never finish over a slow link |
 | [failing_key_never_gives_424](failing_key_never_gives_424.md) | fixed | lost service | A key that the store refused with a 503 gave no 424, and its namespace could not be deleted |
 | [fetch_counts_its_wait_twice](fetch_counts_its_wait_twice.md) | fixed | lost service | A deferred write that waited for a takeover on its own router could be refused as too old |
+| [flatten_refuses_its_own_file](flatten_refuses_its_own_file.md) | fixed | lost service | `--flatten` refused a file that it had imported before |
 | [flood_closes_tenants](flood_closes_tenants.md) | fixed | lost service | A flood of connections with no key closed tenants' idle connections |
 | [floor_before_recorded_end](floor_before_recorded_end.md) | fixed | lost service | After one damaged object, a deposed claimant's floor made a sound namespace answer 500 |
 | [floor_beyond_recorded_end](floor_beyond_recorded_end.md) | fixed | lost service | After both seals were lost, a replaced owner's floor made a sound namespace answer 500 |
@@ -552,6 +554,7 @@ There are 840: 4 open, 7 partly fixed, 25 limit, 793 fixed, 11 withdrawn, 0 refu
 | [full_restart_under_a_limit](full_restart_under_a_limit.md) | fixed | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
 | [further_vectors_read_many_times](further_vectors_read_many_times.md) | fixed | lost service | A cold search of a further vector read its segments many times over |
 | [given_up_openings_never_end](given_up_openings_never_end.md) | fixed | lost service | After an outage, small nodes read logs without end |
+| [guard_refuses_own_export](guard_refuses_own_export.md) | fixed | lost service | The guard on rows that are written back refused a namespace's own export |
 | [half_stored_entry_locks_namespace](half_stored_entry_locks_namespace.md) | fixed | lost service | A filling drive left namespaces that could be neither read nor deleted |
 | [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
 | [handover_not_seen_in_head](handover_not_seen_in_head.md) | fixed | lost service | A successor that was not told of its handover no longer recognised it in the head |

@@ -261,7 +261,7 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
     }
     let has_multi_vector = schema.live_attributes().any(|(_, it)| it.metric().is_some());
     let is_shown = has_multi_vector || schema.live_vectors().next().is_some();
-    if let Some(metric) = schema.metric().filter(|_| !is_shown) {
+    if let Some(metric) = schema.metric().or(schema.given_metric).filter(|_| !is_shown) {
         reply["distance_metric"] = metric.name().into();
     }
     if properties.read_only {

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use freshet_api::parse_declaration;
+use freshet_model::ScalarType;
 use freshet_model::request::{Declaration, DeclaredType, EmbedDeclaration};
 use serde_json::value::to_raw_value;
 use serde_json::{Map, Value, json};
@@ -17,6 +18,14 @@ pub(crate) fn type_of(declaration: &Value) -> Option<DeclaredType> {
 
 pub(crate) fn has_vector_type(declaration: &Value) -> bool {
     matches!(type_of(declaration), Some(DeclaredType::Vector(..)))
+}
+
+/// Whether `--flatten` must leave an object in the column `name` as it is, since that would otherwise be left null. Not
+/// if its type takes no object, or if its fields are attributes already.
+pub(crate) fn keeps_whole(declarations: &Declarations, name: &str) -> bool {
+    let takes_objects = |it| !matches!(type_of(it), Some(DeclaredType::Value(it)) if it.element != ScalarType::Json);
+    let is_field = |it: &String| it.strip_prefix(name).is_some_and(|rest| rest.starts_with('.'));
+    declarations.get(name).is_some_and(takes_objects) && !declarations.keys().any(is_field)
 }
 
 /// Of one that this build cannot read, it has only the type. The node is left to refuse that, and may be newer.

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use serde_json::{Value, json};
 
-use crate::fixture::{Folder, until_true};
+use crate::fixture::{Cluster, Folder, until_true};
 use crate::import_export::exported;
 use crate::model_server::{ModelServer, post, vector_of, write};
 use crate::tool::tool;
@@ -35,6 +35,32 @@ async fn a_row_that_is_read_and_written_back_cannot_keep_its_old_texts_vector() 
     let own = json!([{"id": 1, "text": "x", "v": [7.0, 8.0, 9.0]}]);
     write(&cluster, "m", json!({"upsert_rows": own})).await;
     assert_eq!(Value::from(exported(&cluster, "m").await.1), own);
+}
+
+#[tokio::test]
+async fn a_vector_that_is_not_of_its_rows_text_stays_while_that_changes() {
+    let folder = Folder::new();
+    let (_, cluster) = ModelServer::with_cluster(&folder, &[]).await;
+    for text in [json!("first"), json!("second"), Value::Null] {
+        let rows = json!([{"id": 1, "text": text, "v": [70.0, 80.0, 9.0]}]);
+        write(&cluster, "m", json!({"schema": embedded("old"), "upsert_rows": rows})).await;
+        let stored = exported(&cluster, "m").await.1.remove(0);
+        assert_eq!([&stored["text"], &stored["v"]], [&text, &rows[0]["v"]]);
+    }
+}
+
+#[tokio::test]
+async fn an_export_keeps_a_metric_that_no_vector_has_yet() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let (to, rows) = (folder.0.path().display(), json!([{"id": 1, "text": "a"}]));
+    write(&cluster, "m", json!({"upsert_rows": rows, "distance_metric": "euclidean_squared"}))
+        .await;
+    tool(&cluster, &format!("export --prefix m --to {to}")).await.ok();
+    let other = Cluster::start(1, &[]).await;
+    tool(&other, &format!("import --all {to}")).await.ok();
+    write(&other, "m", json!({"schema": {"v": {"type": "[2]f32", "ann": true, "nullable": true}}}))
+        .await;
+    assert_eq!(exported(&other, "m").await.0["v"]["ann"]["distance_metric"], "euclidean_squared");
 }
 
 #[tokio::test]

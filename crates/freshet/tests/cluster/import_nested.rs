@@ -85,6 +85,17 @@ async fn a_declared_column_is_not_flattened_and_keeps_its_digits() {
 }
 
 #[tokio::test]
+async fn a_column_that_is_an_object_in_only_some_rows_is_flattened_each_time() {
+    let cluster = Cluster::start(1, &[]).await;
+    let rows = "{\"id\":1,\"author\":{\"name\":\"A\"}}\n{\"id\":2,\"author\":\"B\"}";
+    for _ in 0..2 {
+        tool_with_input(&cluster, "import a - --flatten", rows).await.ok();
+        let flat = [json!({"id": 1, "author.name": "A"}), json!({"id": 2, "author": "B"})];
+        assert_eq!(exported(&cluster, "a").await.1, flat);
+    }
+}
+
+#[tokio::test]
 async fn a_split_import_flattens_nothing_that_its_namespaces_declare() {
     let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
     let row = json!({"id": 1, "matter": "x", "terms": {"rent": 0.5}});

@@ -2,7 +2,7 @@
 //!
 //! A row may bring its own vector for an embedded attribute. But a row that is read, edited and written back brings
 //! the one that was made of its old text, and would go on being found by that. So a write is refused if it changes a
-//! row's text and repeats the stored vector, unless the model gives that vector for the new text too.
+//! row's text and repeats the stored vector, if the model gives that vector for the old text and not for the new.
 //!
 //! To embed the new text in silence would hide the mistake: the same row, written a second time, would then pass for
 //! one with a vector of its own.
@@ -63,23 +63,29 @@ impl<'a> Doubts<'a> {
                 continue;
             };
             let [old_text, new_text] = [old, new].map(|it| as_text(it.get(text)));
-            let is_edited = old_text.is_some() && old_text != new_text;
+            let Some(old_text) = old_text.filter(|it| Some(*it) != new_text) else { continue };
             let is_repeated = |it: &&Vector| {
                 old.vectors.get(id) == Some(it) && brought.vectors.contains(&(new.id.clone(), id))
             };
-            let Some(vector) = new.vectors.get(id).filter(|it| is_edited && is_repeated(it)) else {
-                continue;
+            let Some(vector) = new.vectors.get(id).filter(is_repeated) else { continue };
+            // `None` until the model has been asked.
+            let mut is_made_of = |text: &Arc<str>| {
+                let made = brought.supplied.get(attribute, text);
+                if made.is_none() {
+                    self.texts.entry(id).or_default().insert(text.clone());
+                }
+                made.map(|made| is_near(made, vector))
             };
-            match new_text.map(|it| (it, brought.supplied.get(attribute, it))) {
-                Some((text, None)) => drop(self.texts.entry(id).or_default().insert(text.clone())),
-                Some((_, Some(made))) if is_near(made, vector) => {}
-                _ => refuse!(
+            if [is_made_of(old_text), new_text.map_or(Some(false), is_made_of)]
+                == [Some(true), Some(false)]
+            {
+                refuse!(
                     "the row {} changes `{}`, but repeats the `{}` of its old text: leave that \
                      vector out, to have it made anew",
                     id_literal(&new.id),
                     embedded.name,
                     attribute.name
-                ),
+                );
             }
         }
         Ok(())

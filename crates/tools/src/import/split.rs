@@ -18,7 +18,9 @@ use serde_json::Value;
 use super::batch::Ids;
 use super::one::Rows;
 use super::shared_types::{Seen, fits, has_uuid};
-use crate::declarations::{embedded_vectors, has_vector_type, meaning, overlay, type_of};
+use crate::declarations::{
+    embedded_vectors, has_vector_type, keeps_whole, meaning, overlay, type_of,
+};
 use crate::source::{Declarations, Record, SCHEMA_KEY};
 
 /// What all the namespaces hold in memory together, and what one does.
@@ -139,10 +141,10 @@ impl Split {
     /// One of the `existing` attributes that may have been taken apart into these rows' columns.
     pub fn opened<'a>(&self, existing: &'a Declarations) -> Option<&'a String> {
         let new = self.seen.names().filter(|name| !existing.contains_key(*name));
+        let is_whole =
+            |(name, it): &(&String, &Value)| !it.is_null() && keeps_whole(existing, name);
         let mut wholes = new.flat_map(|name| name.match_indices('.').map(|(end, _)| &name[..end]));
-        wholes
-            .find_map(|whole| existing.get_key_value(whole).filter(|it| !it.1.is_null()))
-            .map(|it| it.0)
+        wholes.find_map(|whole| existing.get_key_value(whole).filter(is_whole)).map(|it| it.0)
     }
 
     pub fn names(&self) -> Vec<Name> {

@@ -1,6 +1,5 @@
 //! JSON objects: one on each line, or all in one array.
 
-use std::collections::BTreeSet;
 use std::io::{BufRead, Cursor, Read};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -15,7 +14,7 @@ use super::record::{
     Declarations, Declared, EXPORT_FAILED, EXPORT_KEY, ExportMark, Reader, Record, SCHEMA_KEY,
     is_nested, no_column, reading, repeated_column,
 };
-use crate::declarations::keep_precisions;
+use crate::declarations::{keep_precisions, keeps_whole};
 
 /// Twice the longest write that a node takes by default. A longer line is a file of some other kind.
 const MAX_LINE_BYTES: u64 = 1 << 30;
@@ -45,7 +44,7 @@ pub(super) fn survey(
     }
     let (dropped, given, is_alone) = (dropped.to_vec(), declared.by_user.clone(), paths.len() == 1);
     // A schema line holds for the files after its own too.
-    let whole = Arc::new(Mutex::new(BTreeSet::from_iter(declared.all.keys().cloned())));
+    let known = Arc::new(Mutex::new(declared.all.clone()));
     Ok(Reader::new(Declarations::new(), move |path, bar| {
         let (mut input, dropped) = (open_text(path, bar)?, dropped.clone());
         let is_empty = is_alone && input.fill_buf()?.is_empty();
@@ -53,12 +52,11 @@ pub(super) fn survey(
         if is_pipe(path)? && !dropped.is_empty() {
             input = check_start_of_pipe(input, &dropped)?;
         }
-        let (embeddings, whole) = (Embeddings::new(dropped.clone(), given.clone()), whole.clone());
+        let (embeddings, known) = (Embeddings::new(dropped.clone(), given.clone()), known.clone());
         Ok(Box::new(checking_exports(objects(input)?, embeddings).map(move |object| {
-            let (object, mut whole) = (object?, whole.lock().expect("no holder panics"));
-            whole.extend(declared_by(&object).into_iter().map(|(name, _)| name));
-            // A column that is declared would be left null if it were taken apart.
-            let opens = |name: &str| flattens && !whole.contains(name);
+            let (object, mut known) = (object?, known.lock().expect("no holder panics"));
+            known.extend(declared_by(&object));
+            let opens = |name: &str| flattens && !keeps_whole(&known, name);
             let record = flatten(object, &opens, &mut |name| dropped.iter().all(|it| it != name))?;
             check_none_is_inside(&record, &dropped, flattens).map(|()| record)
         })))

@@ -31,7 +31,7 @@ use super::record::{
     Declarations, Reader, Record, Source, check_columns, encode_vector, reading,
     significant_digits, vector_declaration,
 };
-use crate::declarations::{embedded_vectors, meaning, meanings};
+use crate::declarations::{embedded_vectors, keeps_whole, meaning, meanings};
 
 const DAY_MS: i64 = 86_400_000;
 const MILLISECOND_NS: i64 = 1_000_000;
@@ -176,8 +176,7 @@ fn project(
             continue;
         }
         let is_plain = field.get_basic_info().converted_type() == ConvertedType::NONE;
-        // A column that is declared would be left null if it were taken apart.
-        let opens = options.flattens && !options.declared.contains_key(&name);
+        let opens = options.flattens && !keeps_whole(&options.declared, &name);
         if !field.is_group() || !is_plain || is_repeated(field) || !opens {
             columns.push(Column::of(name, field, &options.declared));
             kept.push(field.clone());
