@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 843: 4 open, 7 partly fixed, 25 limit, 796 fixed, 11 withdrawn, 0 refuted.
+There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -727,6 +727,7 @@ There are 843: 4 open, 7 partly fixed, 25 limit, 796 fixed, 11 withdrawn, 0 refu
 | [deletion_meets_revocation_first](deletion_meets_revocation_first.md) | fixed | broken promise | A deletion that was the first to meet a revocation got a 424 |
 | [deposed_claimant_raises_alert](deposed_claimant_raises_alert.md) | fixed | broken promise | A node that is deposed while it opens a namespace can report it as damaged |
 | [digests_pile_up](digests_pile_up.md) | fixed | broken promise | Every brief namespace left an object under `digests/` for a day |
+| [doctor_leaves_files](doctor_leaves_files.md) | fixed | broken promise | `freshet doctor` left 8 MiB in a folder |
 | [dropped_partition_column_stays_in_schema](dropped_partition_column_stays_in_schema.md) | fixed | broken promise | A dropped column stayed in the schema if both a folder and a file had it |
 | [empty_array_stops_import_widening](empty_array_stops_import_widening.md) | fixed | broken promise | An import refused valid lists |
 | [erase_again_forgets_killed_restore](erase_again_forgets_killed_restore.md) | fixed | broken promise | A second `erase` passed over a killed restore whose purge was running |

@@ -81,7 +81,10 @@ impl LastResorts {
             }
             Ok(written) => written,
         };
-        self.ballast.tend(root, &room);
+        // A folder that has only been probed is not yet a cluster's, and must be left empty.
+        if !path.starts_with(root.join("probes")) {
+            self.ballast.tend(root, &room);
+        }
         Ok(written.inspect(|tag| self.twins.note(&Object { body, tag: tag.clone() }, path)))
     }
 }

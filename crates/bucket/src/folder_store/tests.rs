@@ -218,3 +218,14 @@ async fn all_that_is_made_in_a_folder_belongs_to_its_owner() {
         paths.extend(path.read_dir().into_iter().flatten().map(|it| it.unwrap().path()));
     }
 }
+
+#[tokio::test]
+async fn a_folder_that_has_only_been_probed_is_empty_as_an_archive() {
+    let disk = tempfile::tempdir().unwrap();
+    let files = FolderStore::for_cluster(disk.path()).unwrap();
+    for body in ["first", "second"] {
+        files.put("probes/a", body.into(), Precondition::None).await.unwrap();
+    }
+    files.delete(&["probes/a".into()]).await.unwrap();
+    assert!(FolderStore::new(disk.path()).unwrap().list("", None, 10).await.unwrap().is_empty());
+}
