@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use freshet_governor::{Scratch, hold};
 use serde::{Deserialize, Serialize};
 
-use super::json::values_at;
+use super::paths::{element_bytes, values_at};
 use crate::term::cast;
 use crate::{Attribute, AttributeId, Document, Scalar, ScalarType, Schema, Value};
 
@@ -70,6 +70,11 @@ impl Schema {
     /// Whether a build from before `format-8` would refuse it, or misread rows under it.
     pub fn needs_format_8(&self) -> bool {
         self.stamps_rows || self.has_newer_types() || self.has_newer_tokenizer()
+    }
+
+    /// The same for `format-9`. Rows may still hold a dropped attribute's values.
+    pub fn needs_format_9(&self) -> bool {
+        self.attributes.iter().any(|it| it.element == ScalarType::FineTime || it.normalizes)
     }
 
     pub(super) fn has_newer_tokenizer(&self) -> bool {
@@ -163,8 +168,8 @@ impl Derivations<'_> {
 
 /// Roughly the memory that a row takes for a derived `value`.
 pub(super) fn resident_bytes(value: &Value) -> u64 {
-    let each = |element: &Scalar| size_of::<Scalar>() as u64 + element.logical_bytes();
-    size_of::<(AttributeId, Value)>() as u64 + value.elements().iter().map(each).sum::<u64>()
+    size_of::<(AttributeId, Value)>() as u64
+        + value.elements().iter().map(element_bytes).sum::<u64>()
 }
 
 /// The value that each of the attributes `ids` has where their one source has the value `source`.

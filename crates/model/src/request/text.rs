@@ -13,7 +13,7 @@ use crate::text::{Analysis, Ends, Fragmenting, QueryText, TextOptions, TokenRule
 use crate::{AttributeId, Bm25, Error, Field, Filter, Score, ValueTest, refuse};
 
 /// The operand of a keyword query or a token filter.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Keywords {
     /// A string, or a list of tokens if the attribute is given as tokens.
     pub text: Literal,
@@ -22,7 +22,7 @@ pub struct Keywords {
 }
 
 /// A token filter's operator with its operand.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum TokenRequest {
     /// `ContainsAnyToken`
     Any(Keywords),
@@ -39,10 +39,12 @@ pub enum TokenRequest {
         /// Whether their order matters.
         ordered: bool,
     },
+    /// One of those with `allow_joined`: a write takes all the rows that a search finds.
+    AllowingJoined(Box<TokenRequest>),
 }
 
 /// One thing that `ContainsNear` looks for.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum NearPhrase {
     /// Like the operand of a sequence.
     Words(Literal),
@@ -51,7 +53,7 @@ pub enum NearPhrase {
 }
 
 /// How near to each other phrases must be.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub enum Reach {
     /// With at most this many other words among them.
     Within(u64),
@@ -64,6 +66,7 @@ pub(super) struct TextField<'a> {
     name: &'a str,
     context: &'static str,
     binder: &'a Binder<'a>,
+    allows_joined: bool,
     pub attribute: AttributeId,
     pub options: TextOptions,
     pub analysis: Analysis,
@@ -80,8 +83,16 @@ impl<'a> TextField<'a> {
         let problem = match found {
             _ if is_ambiguous(binder.schema, name) => AMBIGUOUS,
             Some((attribute, Some(options))) => {
-                let analysis = options.analysis();
-                return Ok(Self { name, context, binder, attribute, options, analysis });
+                let (analysis, allows_joined) = (options.analysis(), false);
+                return Ok(Self {
+                    name,
+                    context,
+                    binder,
+                    allows_joined,
+                    attribute,
+                    options,
+                    analysis,
+                });
             }
             None if name != "id" && binder.schema.vector_named(name).is_none() => {
                 "attribute not found in schema"
@@ -113,6 +124,9 @@ impl<'a> TextField<'a> {
             },
             TokenRequest::Near { operands, reach, ordered } => {
                 self.bind_near(&self.analyse_operands(operands)?, *reach, *ordered)
+            }
+            TokenRequest::AllowingJoined(request) => {
+                Self { allows_joined: true, ..*self }.bind_filter(request)
             }
         }
     }
@@ -281,7 +295,9 @@ impl<'a> TextField<'a> {
 
     /// What a row that passes `test` must also pass, if only those that surely match are wanted.
     fn beyond_doubt(&self, fragmenting: Option<Fragmenting>, test: &TokenTest) -> Option<Filter> {
-        let is_doubtful = self.binder.purpose == Purpose::Write && test.may_match_by_chance();
+        let is_doubtful = self.binder.purpose == Purpose::Write
+            && !self.allows_joined
+            && test.may_match_by_chance();
         (is_doubtful && !self.binder.lets_ties_pass()).then(|| {
             // The index clears the rows that join nothing, so that only the others are read.
             let joined = TokenTest { rule: TokenRule::Joined, ..test.clone() };

@@ -22,24 +22,25 @@ use http::Response;
 use http::request::Parts as Head;
 
 use crate::admission::Admission;
+use crate::asking::Scope;
 use crate::authorized::Authorized;
 use crate::background::BackgroundCopies;
 use crate::bodies::Bodies;
 use crate::changes::Changes;
 use crate::deferral::Deferrals;
 use crate::endpoint::{Endpoint, Operation};
+use crate::first_pages::FirstPages;
 use crate::handler::running::Running;
 use crate::handler::{Owner, compress};
 use crate::keys::quotas::Usage;
 use crate::keys::{Grant, Keys};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered};
-use crate::model_query::{self, Scope};
 use crate::models::Models;
 use crate::records::{Caller, LateRecord, REQUEST_ID, RecordSettings, Records, given_request_id};
 use crate::reply::Reply;
 use crate::routing::{Arrival, Router};
 use crate::sender::Sender;
-use crate::{fanout, filtered, gzip, listing, meters, status};
+use crate::{fanout, filtered, gzip, listing, meters, model_query, status};
 
 /// How long a node that owns nothing goes on routing, so that peers and load balancers notice.
 const LINGER: Duration = Duration::from_secs(1);
@@ -110,6 +111,7 @@ impl Node {
         let records = Records::new(host.clone());
         let router = Arc::new(Router::new(Owner {
             records: records.clone(),
+            first_pages: FirstPages::new(namespaces.context().settings.search_threads),
             bodies: Bodies::new(host.clone(), cluster.clone(), namespaces.clone()),
             host,
             cluster,

@@ -60,7 +60,7 @@ pub(super) fn bind(
     };
     // Each round supplies all that was wanted, and there are only so many models.
     let bound = loop {
-        match write.bind(name, schema) {
+        match write.bind_in(name, schema, true) {
             Err(Error::Unembedded(wanted)) => {
                 wanted.iter().for_each(|it| stand_in(it, Arc::make_mut(&mut write).supplied()));
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use freshet_backup::{
     Archive, Event, Follower, Job, Options, Request, Restorer, Selection, Transfers,
 };
-use freshet_bucket::{Bucket, StoreError};
+use freshet_bucket::{Bucket, MemoryStore, StoreError};
 use freshet_model::Name;
 use freshet_model::request::format_datetime;
 use freshet_storage::list::list_all;
@@ -20,7 +20,7 @@ use super::*;
 type Site = (Archive, Bucket, Transfers);
 
 /// Tells a long `story` under one seed.
-fn tell_once(adjust: impl Fn(&mut Plan), story: impl AsyncFnOnce(&Client)) {
+pub(super) fn tell_once(adjust: impl Fn(&mut Plan), story: impl AsyncFnOnce(&Client)) {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
         adjust(&mut plan);
@@ -32,7 +32,11 @@ fn tell_once(adjust: impl Fn(&mut Plan), story: impl AsyncFnOnce(&Client)) {
 }
 
 /// Runs `story` while a backup follows, whatever that reports.
-async fn follow<T>(site: &Site, keep: Option<Duration>, story: impl Future<Output = T>) -> T {
+pub(super) async fn follow<T>(
+    site: &Site,
+    keep: Option<Duration>,
+    story: impl Future<Output = T>,
+) -> T {
     let ((archive, source, transfers), report) = (site, &|_: Event<'_>| {});
     let follower = Follower { source, archive, transfers, keep, rekeys: &[], report };
     tokio::select! {
@@ -240,7 +244,15 @@ fn a_namespace_that_is_repaired_from_a_following_backup_is_backed_up_again() {
             |_| {},
             async |client| {
                 let (fleet, (_, other)) = (&client.fleet, create(client).await);
-                let (site, is_done) = (archive_on(client, INDEXER), AtomicBool::new(false));
+                let (mut site, is_done) = (archive_on(client, INDEXER), AtomicBool::new(false));
+                // The backup is kept from that name between its removal and the write.
+                let (direct, is_held) = (site.1.clone(), Arc::new(AtomicBool::new(false)));
+                let holds = is_held.clone();
+                let hold = move |_, key: &str, _| {
+                    let fails = holds.load(Relaxed) && key == "namespaces/tenant/";
+                    async move { if fails { Err(StoreError::Failed("503".into())) } else { Ok(()) } }.boxed()
+                };
+                site.1 = Operator::new(client).front(&direct, Box::new(hold));
                 let keep_busy = async {
                     while !is_done.load(Relaxed) {
                         client.perform("busy", upsert(client, [0], 0)).await;
@@ -251,6 +263,7 @@ fn a_namespace_that_is_repaired_from_a_following_backup_is_backed_up_again() {
                     sleep(ms(30_000)).await;
                     (0..3).for_each(|node| fleet.kill(node));
                     sleep(ms(60_000)).await;
+                    is_held.store(true, Relaxed);
                     for prefix in
                         ["heads/tenant", "floors/tenant", "namespaces/tenant/", "chores/tenant/"]
                     {
@@ -259,13 +272,14 @@ fn a_namespace_that_is_repaired_from_a_following_backup_is_backed_up_again() {
                             .for_each(|it| fleet.world.storage.overwrite_one(it, None));
                     }
                     (0..3).for_each(|node| fleet.start(node));
+                    fleet.settle().await;
                     // So that catalogs are saved while the restore runs.
                     let slowly = |_, key: &str, _| {
-                        sleep(ms(if key.contains("/segments/") { 2_500 } else { 0 }))
-                            .map(Ok)
-                            .boxed()
+                        let is_slow =
+                            ["namespaces/", "live/", "names/"].iter().any(|it| key.starts_with(it));
+                        sleep(ms(if is_slow { 2_500 } else { 0 })).map(Ok).boxed()
                     };
-                    let slow = Operator::new(client).front(&site.1, Box::new(slowly));
+                    let slow = Operator::new(client).front(&direct, Box::new(slowly));
                     let selection = Selection { prefix: Some(NAME.into()), ..Selection::default() };
                     let request = Request { selection, ..Request::default() };
                     restore(client, &(site.0.clone(), slow, site.2.clone()), request)
@@ -273,7 +287,8 @@ fn a_namespace_that_is_repaired_from_a_following_backup_is_backed_up_again() {
                         .unwrap();
                     client.perform(NAME, remove(1)).await;
                     is_done.store(true, Relaxed);
-                    sleep(ms(if is_restarted { 0 } else { 60_000 })).await;
+                    is_held.store(false, Relaxed);
+                    sleep(ms(if is_restarted { 0 } else { 120_000 })).await;
                 };
                 follow(&site, None, futures::future::join(repair, keep_busy)).await;
                 if is_restarted {
@@ -458,6 +473,79 @@ fn the_daily_visit_passes_over_deleted_names() {
                 read.contains(&"heads/tenant".into())
                     && !read.iter().any(|it| it.contains("gone-"))
             );
+        },
+    );
+}
+
+#[test]
+fn after_a_loss_an_open_namespace_that_has_not_changed_is_not_listed() {
+    tell_once(
+        |plan| (plan.nodes, plan.indexers) = (1, 0),
+        async |client| {
+            let fleet = &client.fleet;
+            let host = world::Computer::new(&fleet.world, "backup", Default::default()).host();
+            let archive = Archive {
+                host: host.clone(),
+                bucket: Bucket::new(host.clone(), Arc::new(MemoryStore::new())),
+            };
+            let site = (archive, fleet.world.bucket(INDEXER, &host), Transfers::new(host, 4 << 20));
+            follow(&site, None, async {
+                // All this ends before the daily visit begins, after a minute.
+                sleep(ms(5_000)).await;
+                client.perform("open", upsert(client, [0], 0)).await;
+                create(client).await;
+                sleep(ms(20_000)).await;
+                client.perform(NAME, remove(1)).await;
+                sleep(ms(1_500)).await;
+                client.perform(NAME, remove(2)).await;
+                fleet.kill(0);
+                fleet.world.storage.take_requests();
+                sleep(ms(34_000)).await;
+            })
+            .await;
+            let read =
+                Vec::from_iter(fleet.world.storage.take_requests().into_iter().map(|it| it.key));
+            assert!(read.contains(&"heads/open".into()), "it was not visited");
+            assert!(!read.contains(&"namespaces/open/".into()));
+            fleet.start(0);
+            fleet.settle().await;
+            check_latest(client, 0, site).await;
+        },
+    );
+}
+
+#[test]
+fn a_rule_for_a_key_stays_right_when_the_last_namespace_under_it_is_deleted() {
+    tell_once(
+        |_| {},
+        async |client| {
+            let encryption = json!({"mode": "customer-managed", "key_name": "acme"});
+            let body = json!({"upsert_rows": [{"id": 1}], "encryption": encryption});
+            client.manage("POST", "/v2/namespaces/keyed".into(), body).await;
+            client.manage("DELETE", "/v2/namespaces/keyed".into(), Value::Null).await;
+            let (archive, source, transfers) = &archive_on(client, 0);
+            for (rule, is_right) in [("acme=default", true), ("amce=default", false)] {
+                let options = Options { rekeys: vec![rule.parse().unwrap()], ..Options::default() };
+                let taken = freshet_backup::take(source, archive, transfers, &options).await;
+                assert_eq!(taken.unwrap().rekeyed.is_ok(), is_right);
+            }
+        },
+    );
+}
+
+#[test]
+fn a_restore_that_needs_a_second_pass_does_not_take_its_own_work_for_an_earlier_ones() {
+    tell_once(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let (operator, storage) = (Operator::new(client), &client.fleet.world.storage);
+            let lines = operator.back_up().await;
+            // The floor comes after the swap.
+            storage.refuse_writes_under(Some("floors/restored"));
+            let end = sleep(ms(25_000)).map(|()| storage.refuse_writes_under(None));
+            let (restored, ()) = futures::join!(operator.restore(client, &lines), end);
+            assert_eq!(restored, freshet_backup::Restored::Now);
         },
     );
 }
