@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use freshet_host::Instant;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
