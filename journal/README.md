@@ -50,6 +50,7 @@ The testers and reviewers that these pages mention were language models.
 - [A full link to the bucket](full-links.md)
 - [A store that limits its rate, and cheap takeovers](throttling.md)
 - [Queries through an outage of the bucket](outages.md)
+- [A bucket that half works](partial-outages.md)
 - [Timing recoveries under load](recoveries.md)
 - [Reading a roster that has not changed](quiet-roster.md)
 - [Suspicions, and what came of them](suspicions.md)

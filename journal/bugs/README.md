@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refuted.
+There are 853: 4 open, 8 partly fixed, 23 limit, 807 fixed, 11 withdrawn, 0 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -12,6 +12,7 @@ There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refu
 | [embedded_pages_shift](embedded_pages_shift.md) | partly fixed | wrong answer | Pages of a search by text could overlap or leave a gap |
 | [late_first_attempt_of_older_sdk](late_first_attempt_of_older_sdk.md) | open | wrong answer | An older SDK's first attempt is applied again if it arrives over five minutes late |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
+| [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
 | [hot_set_is_relieved_late](hot_set_is_relieved_late.md) | partly fixed | lost service | When the hot set moves, queries are refused for over three seconds |
 | [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | open | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
@@ -25,9 +26,7 @@ There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refu
 | [wrong_head](wrong_head.md) | limit | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
 | [old_roster](old_roster.md) | limit | wrong answer | A frozen node answers from old state if the roster and its floor are both put back |
 | [older_objects_name_no_owner](older_objects_name_no_owner.md) | limit | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
-| [stale_query_during_inquiry](stale_query_during_inquiry.md) | limit | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
 | [upload_outlasts_receipts](upload_outlasts_receipts.md) | limit | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
-| [follower_keeps_lost_entry](follower_keeps_lost_entry.md) | limit | lost service | A follower that takes over serves an entry that the bucket has lost, and does not put it back |
 | [narrow_link_ends_lease](narrow_link_ends_lease.md) | limit | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
 | [second_deletion_told_unknown](second_deletion_told_unknown.md) | limit | lost service | An old SDK cannot delete one name twice in five minutes without a key |
 | [two_losses_after_a_restart](two_losses_after_a_restart.md) | limit | lost service | Two losses just after the survivor has rejoined across a split need an operator |
@@ -85,6 +84,7 @@ There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refu
 | [feature_is_on_before_nodes_know](feature_is_on_before_nodes_know.md) | withdrawn | lost data | A deletion just after `format-6` was turned on could not be undone |
 | [folder_is_not_synced](folder_is_not_synced.md) | fixed | lost data | A backup or an erasure in a folder reported success before it was durable |
 | [folder_lock_on_nfs](folder_lock_on_nfs.md) | fixed | lost data | On NFS, a folder's conditional writes excluded only one machine's commands |
+| [follower_keeps_lost_entry](follower_keeps_lost_entry.md) | fixed | lost data | A follower that took over served an entry that the bucket had lost, and did not put it back |
 | [following_disowns_a_repaired_namespace](following_disowns_a_repaired_namespace.md) | fixed | lost data | A following backup refused a namespace that was repaired from it |
 | [following_drifts_from_the_bucket](following_drifts_from_the_bucket.md) | fixed | lost data | A following backup read the store's clock only once |
 | [following_misses_a_late_note](following_misses_a_late_note.md) | fixed | lost data | A write whose change note was late reached no following backup |
@@ -507,6 +507,7 @@ There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refu
 | [backup_rewrites_one_canary](backup_rewrites_one_canary.md) | fixed | lost service | A backup rewrote one object for each namespace |
 | [blank_page_is_damage](blank_page_is_damage.md) | fixed | lost service | A proxy's blank page passed for a damaged object, so a sound namespace answered 500 for a while |
 | [blank_row_in_partition_stops_import](blank_row_in_partition_stops_import.md) | fixed | lost service | A row of empty cells stopped an import in a partition's folder |
+| [brownout_evicts_sound_nodes](brownout_evicts_sound_nodes.md) | fixed | lost service | Sound nodes evicted each other while the bucket failed most requests |
 | [bursts_of_copies](bursts_of_copies.md) | fixed | lost service | Hundreds of branches of one source took over a minute, and many got a 503 |
 | [bursts_stay_overloaded](bursts_stay_overloaded.md) | fixed | lost service | Without a lease, a node went on refusing queries at a load that it could carry |
 | [busy_node_warms_standbys](busy_node_warms_standbys.md) | fixed | lost service | A busy node warmed any number of large standbys at once |
@@ -548,8 +549,10 @@ There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refu
 | [folder_marker_loops](folder_marker_loops.md) | fixed | lost service | A folder's marker made a listing go on for ever |
 | [follower_of_other_build_gives_409](follower_of_other_build_gives_409.md) | fixed | lost service | A follower of another build gives a 409 for a text index that its owner has in full |
 | [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |
+| [followers_reads_go_before_commits](followers_reads_go_before_commits.md) | fixed | lost service | Under a store's limit, followers' reads of the log went before commits |
 | [foreign_entry_outlives_deletion](foreign_entry_outlives_deletion.md) | fixed | lost service | Another cluster's entry, left over from a deleted namespace, makes its true head look old |
 | [foreign_floor_merged](foreign_floor_merged.md) | fixed | lost service | An owner merged another cluster's floor into its own, and its sound log then looked too short |
+| [fourth_sponsor_shares_the_zone](fourth_sponsor_shares_the_zone.md) | fixed | lost service | With four sponsors, the loss of one zone needed an operator |
 | [full_drive_stops_serve](full_drive_stops_serve.md) | fixed | lost service | Another program that filled the drive stopped `freshet serve` |
 | [full_restart_under_a_limit](full_restart_under_a_limit.md) | fixed | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
 | [further_vectors_read_many_times](further_vectors_read_many_times.md) | fixed | lost service | A cold search of a further vector read its segments many times over |
@@ -640,6 +643,7 @@ There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refu
 | [redirected_in_a_circle](redirected_in_a_circle.md) | fixed | lost service | Two nodes redirected a request to each other for up to 10 s after a handover |
 | [refusal_closes_connection](refusal_closes_connection.md) | fixed | lost service | A large conditional PUT was never settled if the store refused it by closing the connection |
 | [refusals_stop_writes](refusals_stop_writes.md) | fixed | lost service | Without a lease, fifteen refused requests a second stalled a namespace's writes |
+| [refused_node_keeps_its_namespaces](refused_node_keeps_its_namespaces.md) | fixed | lost service | A node that alone was refused by the bucket kept its namespaces for a minute |
 | [refused_witness_evicts_node](refused_witness_evicts_node.md) | fixed | lost service | A node that refused two peers was evicted again and again, though another reached it |
 | [refused_write_fails_repeated_restore](refused_write_fails_repeated_restore.md) | fixed | lost service | A refused write made a repeated restore say that its namespace had changed |
 | [rejoins_without_its_pulse](rejoins_without_its_pulse.md) | fixed | lost service | After every pulse was lost, nodes rejoined too soon and were evicted again |
@@ -662,6 +666,7 @@ There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refu
 | [seal_before_repair](seal_before_repair.md) | fixed | lost service | The loss of an unacknowledged entry's only key, amid a takeover, made its namespace answer 500 |
 | [second_bucket_failure](second_bucket_failure.md) | fixed | lost service | A node that lost the bucket a second time kept its namespaces, and nobody served them |
 | [second_revocation_stops_every_key](second_revocation_stops_every_key.md) | fixed | lost service | Revoking a key twice stopped every key of a node that had mounted the file |
+| [serve_counts_as_two_sponsors](serve_counts_as_two_sponsors.md) | fixed | lost service | The node and the indexer of `freshet serve` counted as two sponsors |
 | [set_aside_outlasts_fault](set_aside_outlasts_fault.md) | fixed | lost service | Writes were refused for up to an hour after the indexers had recovered |
 | [shared_slowness](shared_slowness.md) | fixed | lost service | When the bucket turns slow for every process, healthy ones are evicted or withdraw |
 | [shares_for_every_row](shares_for_every_row.md) | fixed | lost service | One huge row split the merge for a first text index into a job for each of its neighbours |
@@ -694,6 +699,7 @@ There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refu
 | [tool_as_root_breaks_serve](tool_as_root_breaks_serve.md) | fixed | lost service | A tool that root ran left files that `freshet serve` could not read |
 | [trial_dropped_while_failing](trial_dropped_while_failing.md) | fixed | lost service | A node that could not read segments went back to work after 30 s |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
+| [uneven_bucket_withdraws_nodes](uneven_bucket_withdraws_nodes.md) | fixed | lost service | Sound nodes withdrew while half of the replies of the bucket were slow |
 | [unfenced_waits_for_ever](unfenced_waits_for_ever.md) | fixed | lost service | The 503 that asks for `freshet fence` took 10 to 25 s |
 | [unrecorded_opening_sets_aside](unrecorded_opening_sets_aside.md) | fixed | lost service | A sound namespace was set aside, though each of its owners had loaded it |
 | [upgrade_refuses_keywords](upgrade_refuses_keywords.md) | fixed | lost service | After an upgrade, a large idle namespace refused keyword queries |
@@ -704,6 +710,7 @@ There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refu
 | [wide_rows_outlast_their_job](wide_rows_outlast_their_job.md) | fixed | lost service | Indexing wide rows took the square of their width, so that a fold could run out of time |
 | [widened_int_clashes](widened_int_clashes.md) | fixed | lost service | Once one namespace's `int` had widened, queries across the others got a 400 |
 | [witness_misses_acquittal](witness_misses_acquittal.md) | fixed | lost service | A witness that was away holds a request's old note against it |
+| [write_outage_stops_warm_queries](write_outage_stops_warm_queries.md) | fixed | lost service | Warm queries stopped after two minutes in which the bucket refused only writes |
 | [write_remakes_moved_folder](write_remakes_moved_folder.md) | fixed | lost service | A write that was under way as the store's folder was moved made that folder again |
 | [abandoned_copies_keep_a_spare](abandoned_copies_keep_a_spare.md) | fixed | broken promise | A client that keeps beginning a copy and hanging up keeps its deleted source in the bucket |
 | [abandoned_fanout_names_nothing](abandoned_fanout_names_nothing.md) | fixed | broken promise | An abandoned query across namespaces was logged without their names |
@@ -735,6 +742,7 @@ There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refu
 | [erase_misses_deleted_branch](erase_misses_deleted_branch.md) | fixed | broken promise | `freshet erase` did not name a deleted branch that still had the rows |
 | [erase_misses_half_restore](erase_misses_half_restore.md) | fixed | broken promise | `freshet erase` missed what a killed restore had uploaded under a new name |
 | [erase_misses_unfinished_creation](erase_misses_unfinished_creation.md) | fixed | broken promise | `freshet erase` believed an earlier purge of a name that held rows again |
+| [evicted_owner_keeps_a_copy_cached](evicted_owner_keeps_a_copy_cached.md) | fixed | broken promise | An evicted owner kept a copy's rows on its disk past their deadline |
 | [expired_layout_on_follower](expired_layout_on_follower.md) | fixed | broken promise | A node that both held a segment and followed its namespace kept purged rows on its cache disk |
 | [export_beside_a_dropped_vector](export_beside_a_dropped_vector.md) | fixed | broken promise | An export succeeded across the drop of a vector, and could not be imported |
 | [export_beside_a_new_type](export_beside_a_new_type.md) | fixed | broken promise | An export succeeded, and could not be imported, if an attribute got a new type meanwhile |
@@ -782,6 +790,7 @@ There are 844: 4 open, 7 partly fixed, 25 limit, 797 fixed, 11 withdrawn, 0 refu
 | [old_restore_is_called_changed](old_restore_is_called_changed.md) | fixed | broken promise | A namespace that an earlier release restored was called changed |
 | [one_copy_of_a_body](one_copy_of_a_body.md) | fixed | broken promise | A node that reached no peer gave a 202 with one copy of the body |
 | [one_key_holds_up_collection](one_key_holds_up_collection.md) | fixed | broken promise | One object that could not be deleted kept other deleted rows in the bucket for good |
+| [one_write_a_second_slows_floors](one_write_a_second_slows_floors.md) | fixed | broken promise | Under R2's limit of one write a second to a key, writes stalled for five seconds |
 | [options_parsed_inexactly](options_parsed_inexactly.md) | fixed | broken promise | Options and constants with many digits are read slightly wrong |
 | [outage_noticed_late](outage_noticed_late.md) | fixed | broken promise | After reads had been cut off, an outage was noticed up to 8 s late |
 | [outage_waits](outage_waits.md) | fixed | broken promise | In an outage of the bucket, queries were held for 5 to 10 s and not refused at once |

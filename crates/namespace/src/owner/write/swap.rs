@@ -105,7 +105,12 @@ async fn note_arrival(
     let put = |bucket| async move { put_arrival(&bucket, &tenure.name, arrival).await };
     let encryption = head.encryption();
     let stored = tenure.context.persist(|| collector.put_watched(&encryption, put));
-    stored.await.map_err(|_| unsettled())
+    // An evicted owner may store nothing, and would keep the rows cached for as long as it tried.
+    tokio::select! {
+        biased;
+        stored = stored => stored.map_err(|_| unsettled()),
+        _ = tenure.ended() => Err(unsettled()),
+    }
 }
 
 /// The next head.
