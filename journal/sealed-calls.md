@@ -34,28 +34,31 @@ The first idea was a 307 to an address with a key. But the redirected request ca
 address has a reading of the owner's clock instead, as a probe does. It passes only if the same bytes have not been
 answered since, which makes it good for one use with no state and no seal.
 
-`curl -f` exits with 0 after a 307 that it does not follow, and `curl -L` has the same headers. But curl fails on a body
-that is cut short, unless it is following a redirect. So its 307 ends a byte early. Other clients get a whole one, since
-`httpx` reads the body before it follows, and a proxy may turn a cut reply into an error.
+**Only a library that is known to follow redirects gets one,** by its `User-Agent`. The first version redirected every
+client behind a proxy, and that failed. `curl -f` exits with 0 after a 307 that it does not follow, and `curl -L` has the
+same headers. But curl fails on a body that is cut short, unless it is following, so its 307 ended a byte early.
+The 15 ordinary stories ran on two real nodes, and the table has how many passed with that version.
 
-The 15 ordinary stories ran on two real nodes. The table has how many passed. At `dae61b6f` nothing redirected.
-
-| Client | Direct, or plain nginx | nginx with `X-Forwarded-For` | How the rest end |
+| Client | Direct, or plain nginx | nginx with `X-Forwarded-For` | How the rest ended |
 |---|--:|--:|---|
 | Python's SDK 3.5.1 | 15 | 15 | |
 | `requests`, Node's `fetch`, `curl -fL`, `httpx` that follows | 15 | 15 | |
 | `curl -f` | 15 | 3 | exit 18 |
-| `httpx` by default | 15 | 3 | a 307, which `raise_for_status` raises |
+| `httpx` by default | 15 | 3 | a 307 |
 
-The last two rows are the price. `requests` with `allow_redirects=False` takes a 307 for `ok`, so such a caller must look
-at the status. The three stories that pass repeat a write that changes no row, which the owner finds by comparing.
-HTTP/1.0 would have been one more sign, that of an nginx with no settings. It was left out, to refuse less.
+A tester then broke both of the firm rules. `curl -f -A myjob` got a whole 307, and exited with 0. And over HTTP/2 nginx
+turns a cut reply into a reset, so `curl -L` could not follow. No reply suits both kinds of curl. So curl, `httpx` and
+any unknown client now get none, every cell is 15, and their held attempts are applied as before.
+
+A listed library whose redirects are turned off must look at the status. A repeat that changes no row gets no redirect,
+which the owner finds by comparing. HTTP/1.0 would have been one more sign of a proxy, and was left out to refuse less.
 
 ## An older SDK's copy
 
 A redirect does not help: the client still waits, and would follow it. To refuse the same bytes with the same count
 would stop nearly every story. So an attempt gets a *mark* that its copy shares and the next call does not, and leaves a
-second receipt under that. The mark is a cookie, which Python's SDK keeps, or else a proxy's id for the request.
+second receipt under that. For a write the mark is the proxy's id for the request. For a deletion it is a cookie,
+which Python's SDK keeps.
 
 | Option | Why not |
 |---|---|
@@ -63,15 +66,14 @@ second receipt under that. The mark is a cookie, which Python's SDK keeps, or el
 | Refuse a first change, to hand out a cookie | It uses up a retry, of which there may be none, and makes the next repeat ambiguous |
 | The proxy's id for deletions too | The SDK's own transport copies those, and each copy gets a new id |
 
-Python's 1.21 ran the 12 stories that it has calls for. The table has how many passed.
+The first version also took the cookie for a write's mark, and the lack of one in Python's SDK. That stopped an nginx
+that resends and gives no id. But behind such a proxy a new client for each call passed only 5 of the 12 stories that 1.21
+has calls for, and a tester's eight threads on one client had 2 of 80 writes refused. Those were guesses, and are gone.
 
-| | `dae61b6f`, any way | Direct, or plain nginx | With `X-Forwarded-For` | And an `X-Request-Id` |
-|---|--:|--:|--:|--:|
-| One client for a story | 9 | 12 | 12 | 12 |
-| A new client for each call | 9 | 10 | **5** | 10 |
-
-The 5 is the price: a client's first change has no cookie, and behind a proxy that gives no id it could be a copy.
-An SDK that keeps no cookie at all would always be so, and is let through.
+| Stories that pass, by any way | `dae61b6f` | Now |
+|---|--:|--:|
+| One client for a story | 9 | 12 |
+| A new client for each call | 9 | 10 |
 
 ## A late fetch
 
@@ -86,8 +88,13 @@ A live SDK's retry and a held fetch are the same request. Three ways to ask the 
 | **Refuse if one of its rows has changed** | |
 
 Deleted rows have no stamps, and the tail is folded within seconds. So the owner keeps a hash of each id that it has
-written in the last 100 s. A new owner lacks those, and refuses if the last change before it came over 5 s after the 202.
+written in the last 100 s. A new owner lacks those, and refuses if the last change before it came after the fetch's timeout.
+A fixed 5 s failed a burst of writes, whose fetches queue behind their requests, at an orderly stop. It stays for deletions and settings. Settings have no stamp, so for a change of those it goes by the last receipt.
 One that came sooner raced with a call that was still waiting, so the usual loss of one node fails nothing.
+
+The first version took the schema for one part, and every change outside the log for a change of all rows. A tester blocked
+an event loop for 6 s, and seven of eight writes that each added an attribute were refused. Now each attribute is a part,
+adding one undoes nothing but its dropping, and rows and settings do not undo each other.
 
 Only a fetch that *arrives* late counts. Otherwise all that waited through one takeover would refuse each other.
 

@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `behind_a_proxy_a_repeat_undoes_a_change_only_once_its_client_has_followed_a_redirect`, `behind_a_proxy_a_held_deletion_takes_no_later_namespace`, `test_curl_does_not_take_a_redirect_that_it_does_not_follow_for_success`, `a_late_attempt_with_neither_header_is_dropped_and_a_live_clients_repeat_is_applied`, `an_abandoned_plain_repeat_undoes_no_kind_of_change_whatever_its_first_answer_was`
-- **Left:** A twin whose proxy hides the hang-up and adds no header has the bytes and the connection of a new call, so [no fix is possible](../sealed-calls.md#what-a-node-cannot-tell) that refuses no direct client. `a_held_attempt_that_shows_no_sign_of_a_proxy_undoes_nothing` shows it.
+- **Test:** `behind_a_proxy_a_repeat_undoes_a_change_only_once_its_client_has_followed_a_redirect`, `behind_a_proxy_a_held_deletion_takes_no_later_namespace`, `test_curl_gets_no_redirect_that_it_could_take_for_success`, `a_late_attempt_with_neither_header_is_dropped_and_a_live_clients_repeat_is_applied`, `an_abandoned_plain_repeat_undoes_no_kind_of_change_whatever_its_first_answer_was`
+- **Left:** A twin whose proxy hides the hang-up and adds no header, or whose client is not known to follow redirects, has the bytes and the connection of a new call, so [no fix is possible](../sealed-calls.md#what-a-node-cannot-tell) that refuses no such client. `a_held_attempt_that_shows_no_sign_of_a_proxy_undoes_nothing` shows it.
 
 ## How it showed
 
@@ -51,4 +51,4 @@ The sections above describe the time before [one rule for resends](../one-rule-f
 
 ## With sealed calls
 
-A repeat that shows a sign of a proxy, and would undo something, gets a 307 that only a waiting client can follow. [The design](../sealed-calls.md#a-held-attempt-with-no-key) has the table of clients, and what that costs.
+A repeat that shows a sign of a proxy, comes from a library that follows redirects, and would undo something, gets a 307 that only a waiting client can follow. [The design](../sealed-calls.md#a-held-attempt-with-no-key) has the table of clients, and what that costs.

@@ -21,4 +21,4 @@ Within those 75 s the outcome of a call that raised is still unknown. No server 
 
 Narrowing the time left the harm. Now a fetch that comes over 5 s after its 202, or after its own timeout, [undoes nothing](../sealed-calls.md#a-late-fetch): it gets a final 503 if a row that it would change has changed since.
 
-That costs 12 bytes for each row written in the last 100 s, and fails an SDK's own late retry if another client has written one of its rows. A fetch that arrives sooner, for a call that had no retries, is still applied. So is one whose row was followed by a million others.
+A tester showed that [it refused too much, and too little after a restart](late_fetch_is_misjudged.md). It costs 12 bytes for each row written in the last 100 s, and fails an SDK's own late retry if another client has written one of its rows. A fetch that arrives sooner, for a call that had no retries, is still applied. So is one whose row was followed by a million others.

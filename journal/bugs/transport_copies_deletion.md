@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** lost data
 - **Test:** `a_proxys_copy_of_an_older_sdks_write_undoes_nothing_and_its_next_call_is_applied`, `test_an_older_sdk_can_repeat_its_changes_but_no_copy_of_one_undoes_another`, `a_write_takes_effect_once_whichever_of_its_requests_a_proxy_or_a_runtime_sends_again`, `test_a_deletion_through_urllib3_spares_the_next_namespace`, `every_current_sdk_can_clear_a_name_again_and_no_copy_of_its_request_does`, `a_transports_copy_of_an_older_sdks_deletion_takes_no_later_namespace`
-- **Left:** A copy with no mark: one by a proxy that shows no sign of itself, by the runtime of an old SDK for Java or TypeScript, or of a plain `DELETE`. [It cannot be told from a new call](../sealed-calls.md#what-a-node-cannot-tell). `a_copy_of_an_older_sdks_write_that_has_no_mark_undoes_nothing` shows it.
+- **Left:** A copy with no mark: one by a proxy that gives requests no id, by the runtime of an old SDK for Java or TypeScript, or of a plain `DELETE`. [It cannot be told from a new call](../sealed-calls.md#what-a-node-cannot-tell). `a_copy_of_an_older_sdks_write_that_has_no_mark_undoes_nothing` shows it.
 
 ## How it showed
 
@@ -44,4 +44,4 @@ The sections above describe the time before [one rule for resends](../one-rule-f
 
 ## With sealed calls
 
-Behind a proxy, an older SDK's attempt has a [mark](../sealed-calls.md#an-older-sdks-copy), and a second with the same mark undoes nothing. The tester's nginx that resends Python 1.21's POST now leaves the row deleted, and the call is told that its outcome is unknown.
+Behind a proxy that gives each request an id, an older SDK's attempt has a [mark](../sealed-calls.md#an-older-sdks-copy), and a second with the same mark undoes nothing. The call is then told that its outcome is unknown. The tester's nginx gives no id, so its script still shows the bug. To go by a cookie mended that, and was undone, since it refused ordinary repeats.

@@ -110,9 +110,6 @@ impl Changes<'_> {
             {
                 origin::renew_cookie(&mut response, id)
             }
-            None if status == 307 => {
-                origin::make_redirect_fail_unless_followed(&mut response, head)
-            }
             None => {}
         }
         response
@@ -145,7 +142,7 @@ impl Changes<'_> {
     ) -> Reply {
         let (owner, host) = (&self.router.owner, &self.router.owner.host);
         let age = self.deferrals.take_up(&mut request, token).await;
-        let late_by = lateness(age, host.now() - arrival.received, head);
+        let known = describe_fetch(age, host.now() - arrival.received, head);
         if let Some((id, key)) = token.spooled_body()
             && let Err(error) = owner.bodies.held.recover((request.tenant, id), key).await
         {
@@ -159,7 +156,6 @@ impl Changes<'_> {
                 missing => return missing.err().unwrap_or(Error::BodyLost).into(),
             }
         }
-        let known = Probes { token_age: Some(age.about), late_by, ..Probes::default() };
         loop {
             let reply = self.route(&mut request, &known, (arrival, sender)).await;
             let pause = reply.retry_after.unwrap_or_default().max(LEAST_PAUSE);
@@ -211,10 +207,18 @@ impl Changes<'_> {
     }
 }
 
-/// The least age of a token when its fetch arrived, `elapsed` ago, if its SDK may have given up the call by then.
-fn lateness(age: TokenAge, elapsed: Duration, fetch: &Head) -> Option<Duration> {
+/// What an owner is to know of a `fetch` that arrived `elapsed` ago, and whose token has this `age` by now.
+fn describe_fetch(age: TokenAge, elapsed: Duration, fetch: &Head) -> Probes {
+    let known = Probes { token_age: Some(age.about), ..Probes::default() };
     let at_arrival = age.about.saturating_sub(age.error + elapsed);
     // TypeScript's SDK rounds its timeout down to whole seconds.
-    let timeout = identity::timeout(&fetch.headers).unwrap_or(LATE_AFTER);
-    (at_arrival > timeout.clamp(LEAST_PAUSE, LATE_AFTER)).then_some(at_arrival)
+    let patience = identity::timeout(&fetch.headers).unwrap_or(LATE_AFTER).max(LEAST_PAUSE);
+    if at_arrival <= patience.min(LATE_AFTER) {
+        return known;
+    }
+    Probes {
+        late_by: Some(at_arrival),
+        patience_ms: Some(patience.as_millis().try_into().unwrap_or(u16::MAX)),
+        ..known
+    }
 }

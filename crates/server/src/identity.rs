@@ -73,11 +73,6 @@ fn is_in(language: &str, headers: &HeaderMap) -> bool {
     headers.get(LANGUAGE).is_some_and(|value| value == language)
 }
 
-/// Whether it is from an SDK that sends back the cookies that it is given.
-pub(crate) fn keeps_cookies(headers: &HeaderMap) -> bool {
-    is_in("python", headers)
-}
-
 /// Whether it is from the SDK that never looks at the status of a fetch. The others do, and their users then get the
 /// refusal's headers too.
 pub(crate) fn reads_only_operations(headers: &HeaderMap) -> bool {

@@ -4,11 +4,11 @@
 //!
 //! - It can hold an attempt that its client has given up. So a repeat that would undo something gets a 307, whose
 //!   address stands for a [probe](freshet_namespace::Presence) that has reached the client itself.
-//! - It can send an attempt twice while the client waits. An older SDK's copy is told from a new call by its *mark*:
-//!   a cookie that every reply renews, or else the id that a proxy has given the request.
+//! - It can send an attempt twice while the client waits. An older SDK's copy is told from a new call by its *mark*,
+//!   which is the id that the proxy has given the request.
 //!
-//! Either may refuse an ordinary repeat, so both are used only if the request shows a sign of a proxy. The cookie also
-//! serves for deletions, where it can only let more through.
+//! Neither refuses on a guess. Any other client's repeat, and one with no such id, is applied. An older SDK's deletion
+//! is suspect even with no mark, so there a cookie that every reply renews serves as one, and only lets more through.
 
 use std::time::Duration;
 
@@ -16,10 +16,9 @@ use bytes::Bytes;
 use freshet_namespace::{ClockReading, Redirects};
 use http::header::{COOKIE, SET_COOKIE, USER_AGENT};
 use http::request::Parts as Head;
-use http::{HeaderMap, HeaderValue, Response, StatusCode};
+use http::{HeaderMap, Response, StatusCode};
 use sha2::{Digest, Sha256};
 
-use crate::identity;
 use crate::reply::Reply;
 
 const SIGNS_OF_A_PROXY: [&str; 6] =
@@ -33,30 +32,34 @@ const REQUEST_IDS: [&str; 6] = [
     "x-cloud-trace-context",
     "x-request-id",
 ];
+/// The libraries that follow a 307 unless they are told not to, as they name themselves. No other client gets one:
+/// even `curl --fail` takes a redirect that it does not follow for success.
+const FOLLOWERS: [&str; 8] = [
+    "Go-http-client",
+    "aiohttp",
+    "axios",
+    "node",
+    "node-fetch",
+    "python-requests",
+    "python-urllib3",
+    "undici",
+];
 const COOKIE_PREFIX: &str = "freshet-call=";
 /// How the query string of a redirect's address begins.
 const PARAMETER: &str = "still_waiting=";
 
 const REPEAT: &str = "nothing was applied: this request repeats a recent one, would undo what came after that, and \
-                      may have been held by a proxy. Follow this redirect (`curl -L`), or send an `Idempotency-Key`";
-
-/// Marks a response whose body is to end a byte before its stated length, and with it the connection.
-#[derive(Clone, Copy)]
-pub(crate) struct CutShort;
-
-impl CutShort {
-    pub(crate) fn marks(response: &Response<Bytes>) -> bool {
-        response.status().is_redirection() && response.extensions().get::<Self>().is_some()
-    }
-}
+                      may have been held by a proxy. Follow this redirect, or send an `Idempotency-Key`";
 
 fn shows_proxy(headers: &HeaderMap) -> bool {
     SIGNS_OF_A_PROXY.iter().any(|name| headers.contains_key(*name))
 }
 
-/// The redirects that a change with neither a key nor a count has followed. `None` if it needs none.
+/// The redirects that a change with neither a key nor a count has followed. `None` if it is to get none.
 pub(crate) fn redirects(head: &Head) -> Option<Redirects> {
-    shows_proxy(&head.headers).then(|| followed(head).unwrap_or_default())
+    let agent = head.headers.get(USER_AGENT)?.to_str().ok()?;
+    let follows = || agent.split([' ', '/']).any(|word| FOLLOWERS.contains(&word));
+    (shows_proxy(&head.headers) && follows()).then(|| followed(head).unwrap_or_default())
 }
 
 /// The address needs no seal. Whoever forges one only gives up the protection of their own change.
@@ -85,36 +88,21 @@ pub(crate) fn redirect(redirects: Redirects, reading: ClockReading) -> Reply {
     }
 }
 
-/// Even with `--fail`, curl exits with 0 after a redirect that it does not follow. It does fail if that is cut short,
-/// and it follows such a one as any other.
-pub(crate) fn make_redirect_fail_unless_followed(response: &mut Response<Bytes>, head: &Head) {
-    let agent = head.headers.get(USER_AGENT).map(HeaderValue::as_bytes);
-    // As a library it sends no name.
-    if agent.is_none_or(|it| it.starts_with(b"curl/") || it.starts_with(b"PycURL/")) {
-        response.extensions_mut().insert(CutShort);
-    }
-}
-
 /// What an older SDK's attempt has in common with its copies, and not with its next call.
 pub(crate) fn mark(headers: &HeaderMap, is_deletion: bool) -> Option<u64> {
     let cookies = headers.get_all(COOKIE).iter().filter_map(|it| it.to_str().ok());
     let cookie =
         cookies.flat_map(|it| it.split(';')).find_map(|it| it.trim().strip_prefix(COOKIE_PREFIX));
-    let mut hasher = Sha256::new();
-    match cookie {
-        _ if !is_deletion && !shows_proxy(headers) => return None,
-        Some(cookie) => hasher.update(cookie),
-        // Its own transport copies a deletion, before any proxy has given that an id.
-        None if is_deletion => return None,
-        None => {
-            let mut ids = REQUEST_IDS.iter().filter_map(|name| headers.get(*name)).peekable();
-            // A client that keeps cookies lacks one only in its first change. Any other would always be refused.
-            if ids.peek().is_none() && !identity::keeps_cookies(headers) {
-                return None;
-            }
-            ids.for_each(|id| hasher.update(id));
-        }
+    // Its own transport copies a deletion, before any proxy has given that an id.
+    let ids = REQUEST_IDS.iter().filter_map(|name| headers.get(*name));
+    let mut ids = ids.filter(|_| !is_deletion && shows_proxy(headers)).peekable();
+    // A cookie alone is no sign of a copy, since threads share it. Beside an id it tells apart the calls of a client
+    // that gives them all the same.
+    if ids.peek().is_none() && !(is_deletion && cookie.is_some()) {
+        return None;
     }
+    let mut hasher = Sha256::new_with_prefix(cookie.unwrap_or_default());
+    ids.for_each(|id| hasher.update(id));
     hasher.finalize().first_chunk().map(|bytes| u64::from_le_bytes(*bytes))
 }
 

@@ -9,8 +9,8 @@
 //! Only one clock is compared with itself, so this holds for a router that was frozen too.
 //!
 //! A proxy answers a probe in its client's place. So a change that shows a sign of one must also bring such a reading
-//! back in the address of a redirect, if it would undo anything. A proxy that shows no sign, and hides a hang-up,
-//! defeats this.
+//! back in the address of a redirect, if it would undo anything and its client follows those. Otherwise a proxy that
+//! hides a hang-up defeats this.
 
 use std::time::Duration;
 
@@ -48,7 +48,10 @@ pub struct Probes {
     /// The least that this can be, if the call may have been given up by then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub late_by: Option<Duration>,
-    /// Set if it has neither a key nor a count, and came through a proxy.
+    /// For such a one, its SDK's timeout. An earlier build does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patience_ms: Option<u16>,
+    /// Set if it has neither a key nor a count, and came through a proxy from a client that follows redirects.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redirects: Option<Box<Redirects>>,
     /// See [`Identity::Numbered`](crate::Identity::Numbered).
@@ -72,10 +75,35 @@ pub struct Presence {
     probes_passed: u8,
     /// If it is a fetch: when it arrived, and how old its call was by then.
     call_age: Option<(Instant, Duration)>,
-    /// If that is late: the least age of its call by then.
-    late_by: Option<Duration>,
+    /// Set if that is late, as it was by then.
+    late: Option<Late>,
     /// Behind a proxy: after when the client itself has been there, and how many redirects it has followed.
     redirected: Option<(Option<Instant>, u8)>,
+}
+
+/// A fetch whose call may have been given up.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Late {
+    /// The least time since that call's 202.
+    pub age: Duration,
+    /// The likely time. It is greater by the error of the time of day, if the token's issuer is gone.
+    pub likely_age: Duration,
+    /// For so long after that its SDK waited, unless every fetch failed sooner.
+    pub patience: Duration,
+}
+
+impl Late {
+    /// The same, allowing for fetches that failed sooner. That is for rare changes that can undo much. A burst of writes,
+    /// whose fetches all come late, would not outlast an orderly stop.
+    pub fn at_worst(self) -> Self {
+        Self { patience: self.patience.min(LATE_AFTER), ..self }
+    }
+
+    /// Whether the call can have been given up before an earlier owner's change, which was made so long `ago`. One that
+    /// came sooner raced with it, so the loss of the owner that had the first fetch does not fail the call.
+    pub fn was_given_up_before(self, ago: Duration) -> bool {
+        ago + self.patience < self.likely_age
+    }
 }
 
 impl Presence {
@@ -85,9 +113,13 @@ impl Presence {
             (reading.process_id == process_id).then(|| Instant::after_boot(reading.elapsed))
         };
         let redirects = probes.redirects.as_deref();
+        let patience = probes.patience_ms.map_or(LATE_AFTER, |it| Duration::from_millis(it.into()));
         Self {
             open_after: probes.readings.iter().find_map(if_ours),
-            late_by: probes.late_by.map(|age| age + waited),
+            late: probes.late_by.map(|age| {
+                let likely_age = probes.token_age.unwrap_or(age) + waited;
+                Late { age: age + waited, likely_age, patience }
+            }),
             redirected: redirects.map(|it| (it.reading.as_ref().and_then(if_ours), it.followed)),
             probes_passed: probes.passed,
             call_age: probes.token_age.map(|age| (arrived, age + waited)),
@@ -105,9 +137,11 @@ impl Presence {
         if is_older { Err(Error::Ambiguous) } else { Ok(()) }
     }
 
-    /// If it is a fetch whose call may have been given up: the least time from that call's 202 until `now`.
-    pub(crate) fn late_age(self, now: Instant) -> Option<Duration> {
-        Some(self.late_by? + (now - self.call_age?.0))
+    /// How late it is by `now`, if it is a fetch that arrived late.
+    pub(crate) fn lateness(self, now: Instant) -> Option<Late> {
+        let (late, (arrived, _)) = self.late.zip(self.call_age)?;
+        let held = now - arrived;
+        Some(Late { age: late.age + held, likely_age: late.likely_age + held, ..late })
     }
 
     /// Whether it came through a proxy, and its client has followed no redirect since another may have been `answered`.

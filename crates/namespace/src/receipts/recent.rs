@@ -2,7 +2,7 @@
 //!
 //! An SDK whose fetches time out raises an error, and its user goes on to write the same rows. One of those fetches may
 //! still be on its way. Its key has no receipt, and it looks like a retry that the SDK is waiting for. So a fetch that
-//! comes [late](super::presence::LATE_AFTER) is applied only if nothing that it changes has changed since its 202.
+//! comes [late](super::presence::LATE_AFTER) is applied only if it undoes nothing that has changed since its 202.
 //!
 //! An old token begins nothing, since its receipt could have expired. But one that this owner has lately put off had no
 //! receipt then, so it stays young for as long as its SDK keeps fetching.
@@ -10,15 +10,14 @@
 //! This is in memory alone. Of earlier owners' changes it knows only when the last was made.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use freshet_host::Instant;
-use freshet_model::Id;
 use freshet_storage::receipts::RequestHash;
 
 use super::identity::{Identity, KeyOrigin};
-use super::presence::LATE_AFTER;
+use super::presence::Late;
 
 /// A token is old by then, unless its fetches have been put off since.
 const KEPT_FOR: Duration = Duration::from_secs(100);
@@ -31,8 +30,19 @@ const MIN_ROWS: usize = 64;
 const RENEWED_FOR: Duration = Duration::from_secs(75);
 const MAX_PUT_OFF: usize = 4096;
 
-/// The hash of an id, in halves so that it is not padded. `None` stands for the schema.
-type Print = [u32; 2];
+/// The hash of a row's id or an attribute's name, in halves so that it is not padded.
+pub(crate) type Print = [u32; 2];
+
+/// What a change that is not in the log acts on.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Scope {
+    /// All the rows, as a deletion, a copy or a load does.
+    Rows,
+    Settings,
+}
+
+/// When such a change was let through, with its key.
+type Unlogged = Option<(Instant, Option<RequestHash>)>;
 
 struct Written {
     print: Print,
@@ -45,8 +55,9 @@ pub(crate) struct RecentChanges {
     rows: VecDeque<Written>,
     /// How many of those are of the last write.
     last_rows: usize,
-    /// When the last change of anything else was let through, with its key. Deletions, copies and settings are such.
-    unlogged: Option<(Instant, Option<RequestHash>)>,
+    /// The last change of each [`Scope`].
+    all_rows: Unlogged,
+    settings: Unlogged,
     /// The keys of the tokens that have been put off, and when each last was.
     put_off: BTreeMap<RequestHash, Instant>,
     /// When this record began, and how long before that the namespace had last changed.
@@ -59,22 +70,23 @@ impl RecentChanges {
         Self {
             rows: VecDeque::new(),
             last_rows: 0,
-            unlogged: None,
+            all_rows: None,
+            settings: None,
             put_off: BTreeMap::new(),
             began: (now, unchanged_for),
         }
     }
 
     /// Notes a write of these `parts`. `has_room` is asked before it takes so many more bytes.
-    pub fn note_write<'a>(
+    pub fn note_write(
         &mut self,
-        parts: impl Iterator<Item = Option<&'a Id>>,
+        parts: impl Iterator<Item = Print>,
         now: Instant,
         has_room: impl Fn(u64) -> bool,
     ) {
         let (at_ms, mut may_grow) = (millis(now), true);
         self.last_rows = 0;
-        for part in parts {
+        for print in parts {
             self.last_rows += 1;
             if self.rows.len() == self.rows.capacity() {
                 let rows = self.rows.len();
@@ -84,7 +96,7 @@ impl RecentChanges {
                     false => drop(self.rows.pop_front()),
                 }
             }
-            self.rows.push_back(Written { print: print(part), at_ms });
+            self.rows.push_back(Written { print, at_ms });
         }
     }
 
@@ -94,8 +106,9 @@ impl RecentChanges {
     }
 
     /// Notes a change that is not in the log.
-    pub fn note_unlogged(&mut self, key: Option<RequestHash>, now: Instant) {
-        self.unlogged = Some((now, key));
+    pub fn note_unlogged(&mut self, scope: Scope, key: Option<RequestHash>, now: Instant) {
+        let last = if scope == Scope::Rows { &mut self.all_rows } else { &mut self.settings };
+        *last = Some((now, key));
     }
 
     /// Notes that the receipts would have let an attempt through, which was then told to come again.
@@ -117,40 +130,46 @@ impl RecentChanges {
         identity
     }
 
-    /// Whether a write of these `parts` could undo a change that was made in the last `age`.
-    pub fn may_be_undone_by<'a>(
+    /// Whether a `late` write of these `parts` could undo a change.
+    pub fn may_be_undone_by(
         &self,
-        parts: impl Iterator<Item = Option<&'a Id>>,
-        age: Duration,
+        parts: impl Iterator<Item = Print>,
+        late: Late,
         now: Instant,
     ) -> bool {
-        let prints = foldhash::HashSet::from_iter(parts.map(print));
-        let is_hit = self.written_within(age, now).any(|row| prints.contains(&row.print));
-        is_hit || !prints.is_empty() && self.has_other_change_within(None, age, now)
+        let prints = foldhash::HashSet::from_iter(parts);
+        let is_hit = self.written_within(late.age, now).any(|row| prints.contains(&row.print));
+        is_hit || !prints.is_empty() && self.may_have_changed_any_row(None, late, now)
     }
 
-    /// Whether anything at all has changed in the last `age`, other than by an attempt with this `key`.
-    pub fn has_any_within(&self, key: Option<RequestHash>, age: Duration, now: Instant) -> bool {
-        self.written_within(age, now).next().is_some()
-            || self.has_other_change_within(key, age, now)
+    /// The same for a change of this `scope`. What an attempt with its own `key` has begun does not count.
+    pub fn may_be_undone_in(
+        &self,
+        scope: Scope,
+        key: Option<RequestHash>,
+        late: Late,
+        now: Instant,
+    ) -> bool {
+        match scope {
+            Scope::Rows => {
+                self.written_within(late.age, now).next().is_some()
+                    || self.may_have_changed_any_row(key, late, now)
+            }
+            Scope::Settings => {
+                [self.settings, self.all_rows].iter().any(|it| is_since(*it, key, late, now))
+            }
+        }
     }
 
     fn written_within(&self, age: Duration, now: Instant) -> impl Iterator<Item = &Written> {
         self.rows.iter().rev().take_while(move |row| row.age(now) < age)
     }
 
-    /// The same for changes whose rows are not known.
-    fn has_other_change_within(
-        &self,
-        key: Option<RequestHash>,
-        age: Duration,
-        now: Instant,
-    ) -> bool {
-        let is_new = |(at, by): (Instant, _)| now - at < age && (by != key || key.is_none());
-        // What an earlier owner did in a call's first seconds came before that was given up. So the loss of the owner
-        // that had the first fetch does not fail the call.
+    /// Whether rows have changed whose ids are not known.
+    fn may_have_changed_any_row(&self, key: Option<RequestHash>, late: Late, now: Instant) -> bool {
         let (began, unchanged_for) = self.began;
-        self.unlogged.is_some_and(is_new) || (now - began) + unchanged_for + LATE_AFTER < age
+        is_since(self.all_rows, key, late, now)
+            || late.was_given_up_before((now - began) + unchanged_for)
     }
 
     pub fn expire(&mut self, now: Instant) {
@@ -175,19 +194,21 @@ impl Written {
     }
 }
 
+fn is_since(change: Unlogged, key: Option<RequestHash>, late: Late, now: Instant) -> bool {
+    change.is_some_and(|(at, by)| now - at < late.age && (by != key || key.is_none()))
+}
+
 fn millis(now: Instant) -> u32 {
     (now - Instant::default()).as_millis() as u32
 }
 
-fn print(part: Option<&Id>) -> Print {
+pub(crate) fn print(part: impl Hash) -> Print {
     let hash = foldhash::quality::FixedState::default().hash_one(part);
     [(hash >> 32) as u32, hash as u32]
 }
 
 #[cfg(test)]
 mod tests {
-    use freshet_model::Scalar;
-
     use super::*;
 
     fn at(second: u64) -> Instant {
@@ -195,15 +216,15 @@ mod tests {
     }
 
     fn is_undone(recent: &RecentChanges, id: u64, age: u64, now: u64) -> bool {
-        let id = Id(Scalar::Uint(id));
-        recent.may_be_undone_by([Some(&id)].into_iter(), Duration::from_secs(age), at(now))
+        let age = Duration::from_secs(age);
+        let late = Late { age, likely_age: age, patience: Duration::from_secs(5) };
+        recent.may_be_undone_by([print(id)].into_iter(), late, at(now))
     }
 
     #[test]
     fn without_room_it_forgets_the_oldest_rows_and_in_time_frees_them_all() {
         let mut recent = RecentChanges::new(at(0), KEPT_FOR);
-        let ids = Vec::from_iter((0..1_000).map(|id| Id(Scalar::Uint(id))));
-        recent.note_write(ids.iter().map(Some), at(10), |bytes| bytes < 2_000);
+        recent.note_write((0..1_000_u64).map(print), at(10), |bytes| bytes < 2_000);
         assert!(recent.bytes() < 4_000);
         assert!(is_undone(&recent, 999, 20, 20) && !is_undone(&recent, 999, 9, 20));
         assert!(!is_undone(&recent, 0, 20, 20));

@@ -39,6 +39,8 @@ pub(crate) struct ReceiptTable {
     end_of_gap: Option<Age>,
     /// When receipts last went missing that had expired.
     expired_gap: Option<Age>,
+    /// When the latest of all was issued.
+    pub last_issued: Option<Age>,
 }
 
 #[derive(Default)]
@@ -79,7 +81,13 @@ pub(crate) fn no_room_for(bytes: u64, limit_bytes: u64) -> Error {
 
 impl ReceiptTable {
     pub fn new(window: Duration) -> Self {
-        Self { window, spans: BTreeMap::new(), end_of_gap: None, expired_gap: None }
+        Self {
+            window,
+            spans: BTreeMap::new(),
+            end_of_gap: None,
+            expired_gap: None,
+            last_issued: None,
+        }
     }
 
     /// What became of the latest request under this key.
@@ -143,6 +151,7 @@ impl ReceiptTable {
     /// Receipts may come in any order, but one with an answer must come before its outline.
     pub fn remember(&mut self, receipt: Receipt) {
         let (bytes, Receipt { issued, kind }) = (receipt.memory_bytes(), receipt);
+        self.last_issued = self.last_issued.max(Some(issued));
         let span = self.spans.entry(self.end_of_span(issued)).or_default();
         match kind {
             Kind::Keyed { key, answer } => {

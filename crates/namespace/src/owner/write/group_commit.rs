@@ -11,6 +11,7 @@ use std::time::Duration;
 use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Instant, Share};
 use freshet_model::{Error, Schema, WriteOutcome};
+use freshet_storage::age::Age;
 use freshet_storage::errors::unavailable;
 use freshet_storage::features::FORMAT_8;
 use freshet_storage::position::Position;
@@ -33,7 +34,7 @@ use crate::receipts::descriptions;
 use crate::receipts::duplicates::{Answer, Earlier, Verdict};
 use crate::receipts::identity::Identity;
 use crate::receipts::ledger::{Issued, Place};
-use crate::receipts::recent::RecentChanges;
+use crate::receipts::recent::{RecentChanges, Scope};
 use crate::receipts::table::{self as receipt_table, SPANS_PER_WINDOW};
 
 /// A batch that reads rows may be costly. Those that have waited this long behind one another are
@@ -45,6 +46,8 @@ pub(super) struct GroupCommit {
     pub collector: Arc<Collector>,
     pub sequencer: Sequencer,
     pub recent: RecentChanges,
+    /// When an earlier owner last answered a change. Nothing else dates its changes of settings.
+    pub last_inherited: Option<Age>,
     /// Each group holds a read guard until it has replied, so a pause can wait for them all.
     unsettled: Arc<RwLock<()>>,
     /// Earlier owners' receipts are read when first needed, so that queries never wait for them.
@@ -197,6 +200,7 @@ impl GroupCommit {
         let host = &tenure.context.host;
         let unchanged_ms = host.wall_time().saturating_sub(sequencer.updated_at).max(0);
         Self {
+            last_inherited: None,
             recent: RecentChanges::new(host.now(), Duration::from_millis(unchanged_ms as u64)),
             tenure,
             collector,
@@ -247,6 +251,7 @@ impl GroupCommit {
         if !self.has_inherited_receipts {
             self.sequencer.ledger.table = Box::pin(load_receipts(&self.tenure, lost)).await?;
             self.has_inherited_receipts = lost.is_empty();
+            self.last_inherited = self.sequencer.ledger.table.last_issued;
             self.receipt_memory.shrink(u64::MAX);
             self.receipt_memory.transfer(Share::current().tenant);
             self.receipt_memory.inherit(self.sequencer.ledger.table.bytes());
@@ -365,7 +370,7 @@ impl GroupCommit {
         verdict: &Verdict,
     ) -> Answer {
         verdict.check_applies()?;
-        self.check_undoes_nothing(submission.presence, submission.identity)?;
+        self.check_undoes_nothing(submission.presence, submission.identity, Scope::Rows)?;
         let issued = Issued::new(submission.identity, Ok(outcome), true, self.tenure.age());
         self.sequencer.ledger.record(issued, Place::Log);
         Ok(outcome.clone())

@@ -1,16 +1,17 @@
 //! Stops an attempt that the receipts let through, but that its client may have given up.
 //!
 //! Such an attempt would undo what the client has done since. One with no key must show its client's [`Presence`], and
-//! a late fetch must touch nothing that has [changed lately](crate::receipts::recent).
+//! a late fetch must undo nothing that has [changed lately](crate::receipts::recent).
 
 use freshet_governor::Pool;
 use freshet_host::{Instant, Share};
-use freshet_model::{Error, Id};
+use freshet_model::{Error, Schema};
 
 use super::group_commit::GroupCommit;
 use super::sequencer::Candidate;
 use crate::receipts::identity::Identity;
-use crate::receipts::presence::Presence;
+use crate::receipts::presence::{Late, Presence};
+use crate::receipts::recent::{Print, Scope, print};
 
 impl GroupCommit {
     /// For a change that is not written to the log, and that is made next unless this refuses it.
@@ -18,17 +19,23 @@ impl GroupCommit {
         &mut self,
         presence: Option<Presence>,
         identity: Identity,
+        scope: Scope,
     ) -> Result<(), Error> {
-        self.check_undoes_nothing(presence, identity)?;
-        self.recent.note_unlogged(identity.key_of_whole_call(), self.tenure.context.host.now());
+        self.check_undoes_nothing(presence, identity, scope)?;
+        self.recent.note_unlogged(
+            scope,
+            identity.key_of_whole_call(),
+            self.tenure.context.host.now(),
+        );
         Ok(())
     }
 
-    /// For a change that could undo any other.
+    /// The same, but it notes nothing.
     pub(super) fn check_undoes_nothing(
         &self,
         presence: Option<Presence>,
         identity: Identity,
+        scope: Scope,
     ) -> Result<(), Error> {
         let Some(presence) = presence else { return Ok(()) };
         self.check_connection(presence, identity)?;
@@ -36,10 +43,12 @@ impl GroupCommit {
             return Err(Error::MayBeAbandoned);
         }
         let (key, now) = (identity.key_of_whole_call(), self.tenure.context.host.now());
-        match presence.late_age(now) {
-            Some(age) if self.recent.has_any_within(key, age, now) => Err(too_late()),
-            _ => Ok(()),
-        }
+        let Some(late) = presence.lateness(now).map(Late::at_worst) else { return Ok(()) };
+        let inherited = self.last_inherited.filter(|_| scope == Scope::Settings);
+        let may_undo = self.recent.may_be_undone_in(scope, key, late, now)
+            || inherited
+                .is_some_and(|it| late.was_given_up_before(self.tenure.least_time_since(it)));
+        if may_undo { Err(too_late()) } else { Ok(()) }
     }
 
     /// For a write that is admitted next unless this refuses it.
@@ -50,11 +59,16 @@ impl GroupCommit {
     ) -> Result<(), Error> {
         let Some(presence) = presence else { return Ok(()) };
         self.check_connection(presence, candidate.identity)?;
-        let (parts, now) = (self.parts_of(candidate), self.tenure.context.host.now());
-        match presence.late_age(now) {
-            Some(age) if self.recent.may_be_undone_by(parts, age, now) => Err(too_late()),
-            _ => Ok(()),
-        }
+        let now = self.tenure.context.host.now();
+        let Some(late) = presence.lateness(now) else { return Ok(()) };
+        // To add an attribute undoes nothing but its dropping.
+        let old = self.sequencer.schema().as_deref();
+        let is_new = |name: &&str| old.is_none_or(|it| it.names_in_use().all(|it| it != *name));
+        let names = candidate.schema.names_in_use();
+        let added =
+            names.filter(|_| !self.sequencer.has_schema(Some(&candidate.schema))).filter(is_new);
+        let parts = self.parts_of(candidate).chain(added.map(print));
+        if self.recent.may_be_undone_by(parts, late, now) { Err(too_late()) } else { Ok(()) }
     }
 
     /// Notes a write that is about to be admitted. If the backlog then refuses it, [`Self::forget_write`] must follow.
@@ -70,13 +84,12 @@ impl GroupCommit {
         self.recent.forget_last_write();
     }
 
-    /// The ids of the rows that it changes, and `None` if it changes the schema.
-    fn parts_of<'a>(
-        &self,
-        candidate: &'a Candidate,
-    ) -> impl Iterator<Item = Option<&'a Id>> + use<'a> {
-        let schema = (!self.sequencer.has_schema(Some(&candidate.schema))).then_some(None);
-        candidate.resolved.writes.keys().map(Some).chain(schema)
+    /// The rows that it changes, and the existing attributes.
+    fn parts_of<'a>(&self, candidate: &'a Candidate) -> impl Iterator<Item = Print> + use<'a> {
+        let (sequencer, new) = (&self.sequencer, &candidate.schema);
+        let old = sequencer.schema().as_ref().filter(|_| !sequencer.has_schema(Some(new)));
+        let attributes = old.map(|old| altered(old, new)).unwrap_or_default();
+        candidate.resolved.writes.keys().map(print).chain(attributes)
     }
 
     /// Whether it may change nothing until its client has been heard from through its proxy.
@@ -104,6 +117,14 @@ impl GroupCommit {
         let answers = self.sequencer.ledger.table.dated(request, self.tenure.age());
         answers.map(|(_, (issued, _))| issued).max().map(|it| self.tenure.clock.time_of(it))
     }
+}
+
+/// The names of the attributes and vectors of `old` that `new` has changed or dropped. Each keeps its place.
+fn altered(old: &Schema, new: &Schema) -> Vec<Print> {
+    let attributes = old.attributes.iter().zip(&new.attributes).filter(|(old, new)| old != new);
+    let vectors = old.vectors.iter().zip(&new.vectors).filter(|(old, new)| old != new);
+    let names = attributes.map(|(it, _)| &it.name).chain(vectors.map(|(it, _)| &it.name));
+    names.map(|name| print(name.as_str())).collect()
 }
 
 /// Another fetch of its token may be on its way, so the outcome is unknown.

@@ -37,6 +37,7 @@ use crate::receipts::descriptions;
 use crate::receipts::duplicates::Verdict;
 use crate::receipts::identity::Identity;
 use crate::receipts::ledger::Issued;
+use crate::receipts::recent::Scope;
 use crate::replica::Freshness;
 use crate::state::{Documents, State};
 
@@ -48,11 +49,13 @@ struct Tests<A, H> {
     is_harmless: H,
     /// Whether it ends the name's bulk loads even if it finds no namespace.
     ends_loads: bool,
+    /// What it could undo, if it is late.
+    scope: Scope,
 }
 
 impl<A> Tests<A, Ready<bool>> {
     fn new(allowed: A) -> Self {
-        Self { allowed, is_harmless: ready(false), ends_loads: false }
+        Self { allowed, is_harmless: ready(false), ends_loads: false, scope: Scope::Rows }
     }
 }
 
@@ -183,7 +186,7 @@ impl Writer {
             let (lost, unloaded) = self.survey_receipts(call, !identity.may_be_old()).await?;
             salvage = Salvage::new(&lost, &unloaded);
         }
-        let tests = Tests::new(allowed);
+        let tests = Tests { scope: Scope::Settings, ..Tests::new(allowed) };
         self.change(call, identity, &salvage, tests, describe, || Change::Metadata(update)).await
     }
 
@@ -208,7 +211,7 @@ impl Writer {
             matches!((change, identity), (PurgeChange::Now, Identity::Numbered { .. }))
                 && purge::has_history(&self.tenure, call.deadline).await == Ok(false)
         };
-        let tests = Tests { allowed, is_harmless, ends_loads: false };
+        let tests = Tests { allowed, is_harmless, ends_loads: false, scope: Scope::Settings };
         let change = || Change::Purging(change);
         self.change(call, identity, &Salvage::default(), tests, describe, change).await
     }
@@ -224,7 +227,7 @@ impl Writer {
         describe: impl Future<Output = Result<Option<Bytes>, Error>>,
         change: impl FnOnce() -> Change,
     ) -> Result<WriteOutcome, Failure> {
-        let Tests { allowed, is_harmless, ends_loads } = tests;
+        let Tests { allowed, is_harmless, ends_loads, scope } = tests;
         let earlier = find_earlier(&self.tenure, identity, call.deadline).await;
         let mut paused = self.pause(call.deadline).await?;
         let mut verdict = paused.group_commit.judge_with(salvage, identity, &earlier).await;
@@ -233,14 +236,15 @@ impl Writer {
         }
         let answer = match (verdict, self.tenure.replica.read(allowed)?) {
             (Ok(Verdict::Apply), Ok(true)) => {
-                paused.group_commit.check_presence(call.presence, identity)?;
+                paused.group_commit.check_presence(call.presence, identity, scope)?;
                 let description = describe.await?;
                 return self
                     .apply(call, identity, salvage.lost.clone(), paused, description, change)
                     .await;
             }
             (Ok(Verdict::Apply), Err(absent @ Error::NotFound(_))) if ends_loads => {
-                let is_awaited = || paused.group_commit.check_presence(call.presence, identity);
+                let is_awaited =
+                    || paused.group_commit.check_presence(call.presence, identity, scope);
                 let owner = (&self.tenure, &self.collector);
                 Box::pin(load_notes::cancel(owner, call.deadline, is_awaited)).await?;
                 Err(absent)

@@ -29,7 +29,6 @@ use self::head::{MAX_HEAD_BYTES, Terms};
 use super::Io;
 use super::probe::{Lead, SocketProbe};
 use super::threads::Lookout;
-use crate::origin::CutShort;
 
 /// A connection's usual buffer. No more than this is read ahead of what has been asked for.
 const BUFFER_BYTES: usize = 8 << 10;
@@ -131,7 +130,6 @@ impl Http {
     /// Sends the reply to the request in hand, and says whether another may follow.
     pub async fn reply(&mut self, response: Response<Bytes>, is_last: bool) -> io::Result<bool> {
         // Nobody can tell whether a body will follow that was not invited.
-        let is_last = is_last || CutShort::marks(&response);
         let goes_on = self.terms.keeps_alive && !is_last && self.invitation.take().is_none();
         reply::write_head(&response, &self.terms, goes_on, &mut self.output);
         let head = &self.output[std::mem::take(&mut self.led_bytes)..];

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use http::Response;
 
 use super::head::Terms;
-use crate::origin::CutShort;
 
 thread_local! {
     /// The second for which the date was last formatted, and its text.
@@ -32,8 +31,7 @@ pub(super) fn write_head(
     };
     response.headers().iter().for_each(|(name, value)| header(name.as_str(), value.as_bytes()));
     if !status.is_informational() {
-        let length = response.body().len() + usize::from(CutShort::marks(response));
-        header("content-length", itoa::Buffer::new().format(length).as_bytes());
+        header("content-length", itoa::Buffer::new().format(response.body().len()).as_bytes());
         if !goes_on {
             header("connection", b"close");
         } else if terms.is_old {
