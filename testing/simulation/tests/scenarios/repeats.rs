@@ -228,18 +228,16 @@ fn a_live_client_with_no_header_is_never_refused_directly_or_through_a_proxy() {
                 create(client).await;
                 for (number, story) in ordinary_stories().into_iter().enumerate() {
                     for (method, path, body, status) in story.iter().cycle().take(3 * story.len()) {
-                        let version = if path.is_empty() { 2 } else { 1 };
-                        let send = async |query: &str| {
-                            let uri = format!("/v{version}/namespaces/story-{number}{path}{query}");
-                            let request = http::Request::builder().method(*method).uri(uri);
-                            let request = request.header(header, "192.0.2.1");
-                            super::deferrals::send(client, client.any_node(), request, body).await
-                        };
-                        let mut reply = send("").await;
-                        if reply.status() == 307 && header == "x-forwarded-for" {
-                            reply = send(reply.headers()["location"].to_str().unwrap()).await;
-                        }
-                        assert_eq!(reply.status(), *status, "story {number}: {method} {path}");
+                        let request = http::Request::builder()
+                            .method(*method)
+                            .uri(format!(
+                                "/v{}/namespaces/story-{number}{path}",
+                                if path.is_empty() { 2 } else { 1 }
+                            ))
+                            .header(header, "192.0.2.1");
+                        let sent =
+                            super::keys::send(client, client.any_node(), request, body.clone());
+                        assert_eq!(sent.await, *status, "story {number}: {method} {path}");
                     }
                 }
             },
