@@ -49,14 +49,20 @@ def test_a_client_that_follows_redirects_can_repeat_a_write(client, name):
     assert ids(URL, name) == [1]
 
 
-@pytest.mark.parametrize("flags", [[], ["--fail"]])
-def test_curl_does_not_take_a_redirect_that_it_does_not_follow_for_success(flags, name):
-    assert not curl(f"{URL}/v2/namespaces/{name}", *flags)
+@pytest.mark.parametrize("flags", [[], ["--fail"], ["--fail", "--user-agent", "myjob"]])
+def test_curl_gets_no_redirect_that_it_could_take_for_success(flags, name):
+    assert curl(f"{URL}/v2/namespaces/{name}", *flags)
+    assert ids(URL, name) == [1]
+
+
+def test_a_held_repeat_of_a_client_that_follows_redirects_undoes_nothing(name):
+    url = f"{URL}/v2/namespaces/{name}"
+    assert urllib3.request("POST", url, headers=PROXIED, body=json.dumps(PUT), redirect=False).status == 307
     assert ids(URL, name) == []
 
 
 def test_an_older_sdk_can_repeat_its_changes_but_no_copy_of_one_undoes_another(name):
-    headers = {**AS_AN_OLD_SDK["extra_headers"], "x-forwarded-for": "203.0.113.7"}
+    headers = {**AS_AN_OLD_SDK["extra_headers"], "x-forwarded-for": "203.0.113.7", "x-request-id": "same"}
     namespace = Turbopuffer(base_url=URL, default_headers=headers).namespace(name)
     for _ in range(3):
         namespace.delete_all(**AS_AN_OLD_SDK)

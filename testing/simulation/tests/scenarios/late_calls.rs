@@ -10,6 +10,7 @@ use super::*;
 type Headers<'a> = &'a [(&'a str, &'a str)];
 
 const PROXY: (&str, &str) = ("x-forwarded-for", "203.0.113.7");
+const REQUESTS: (&str, &str) = ("user-agent", "python-requests/2.32.3");
 const FIRST: (&str, &str) = ("x-stainless-retry-count", "0");
 const PYTHON: (&str, &str) = ("x-stainless-lang", "python");
 
@@ -44,19 +45,26 @@ fn behind_a_proxy_a_repeat_undoes_a_change_only_once_its_client_has_followed_a_r
         async |client| {
             let write = put(1, 1);
             for _ in 0..2 {
-                assert_eq!(status(client, &[PROXY], &write).await, 200, "it undoes nothing");
+                assert_eq!(
+                    status(client, &[PROXY, REQUESTS], &write).await,
+                    200,
+                    "it undoes nothing"
+                );
             }
             change(client, remove(1)).await;
-            let held = call(client, "", &[PROXY], &write).await;
+            let held = call(client, "", &[PROXY, REQUESTS], &write).await;
             assert_eq!((held.status().as_u16(), ids(client).await), (307, Some(vec![])));
 
             let address = header(&held, "location");
-            assert_eq!(call(client, &address, &[PROXY], &write).await.status(), 200);
+            assert_eq!(call(client, &address, &[PROXY, REQUESTS], &write).await.status(), 200);
             assert_eq!(ids(client).await, Some(vec![1]));
             change(client, remove(1)).await;
-            let again = call(client, &address, &[PROXY], &write).await;
+            let again = call(client, &address, &[PROXY, REQUESTS], &write).await;
             assert_eq!((again.status().as_u16(), ids(client).await), (307, Some(vec![])));
-            assert_eq!(status(client, &[], &write).await, 200, "it shows no proxy");
+            for headers in [&[REQUESTS][..], &[PROXY], &[PROXY, ("user-agent", "curl/8.5.0")]] {
+                assert_eq!(status(client, headers, &write).await, 200, "{headers:?}");
+                change(client, remove(1)).await;
+            }
         },
     );
 }
@@ -68,11 +76,12 @@ fn behind_a_proxy_a_held_deletion_takes_no_later_namespace() {
         async |client| {
             for due in [200, 307] {
                 change(client, upsert(client, [1], 0)).await;
-                assert_eq!(status(client, &[PROXY], &Value::Null).await, due);
+                assert_eq!(status(client, &[PROXY, REQUESTS], &Value::Null).await, due);
             }
             assert_eq!(ids(client).await, Some(vec![1]));
-            let address = header(&call(client, "", &[PROXY], &Value::Null).await, "location");
-            let followed = call(client, &address, &[PROXY], &Value::Null).await;
+            let address =
+                header(&call(client, "", &[PROXY, REQUESTS], &Value::Null).await, "location");
+            let followed = call(client, &address, &[PROXY, REQUESTS], &Value::Null).await;
             assert_eq!((followed.status().as_u16(), ids(client).await), (200, None));
         },
     );
@@ -86,7 +95,7 @@ fn a_proxys_copy_of_an_older_sdks_write_undoes_nothing_and_its_next_call_is_appl
             async |client| {
                 let (write, mut cookie) = (put(1, 1), String::new());
                 for _ in 0..2 {
-                    let headers = [PROXY, FIRST, PYTHON, ("cookie", &cookie)];
+                    let headers = [PROXY, FIRST, ("x-request-id", "same"), ("cookie", &cookie)];
                     let first = call(client, "", &headers, &write).await;
                     assert_eq!((first.status().as_u16(), ids(client).await), (200, Some(vec![1])));
                     assert_eq!(status(client, &headers, &write).await, 200, "it undoes nothing");
@@ -104,7 +113,7 @@ fn a_proxys_copy_of_an_older_sdks_write_undoes_nothing_and_its_next_call_is_appl
 }
 
 #[test]
-fn an_sdk_that_keeps_no_cookie_is_refused_only_for_a_repeat_with_the_same_id_from_its_proxy() {
+fn an_older_sdk_is_refused_only_for_a_repeat_with_the_same_id_from_its_proxy() {
     tell(
         |_| {},
         async |client| {
@@ -116,6 +125,10 @@ fn an_sdk_that_keeps_no_cookie_is_refused_only_for_a_repeat_with_the_same_id_fro
                 (&[PROXY, FIRST], 200),
                 (&[PROXY, FIRST], 200),
                 (&[FIRST, id("one")], 200),
+                (&[PROXY, FIRST, PYTHON], 200),
+                (&[PROXY, FIRST, PYTHON], 200),
+                (&[PROXY, FIRST, PYTHON, ("cookie", "freshet-call=1")], 200),
+                (&[PROXY, FIRST, PYTHON, ("cookie", "freshet-call=1")], 200),
             ] {
                 assert_eq!(status(client, headers, &put(1, 1)).await, due, "{headers:?}");
                 change(client, remove(1)).await;
@@ -408,4 +421,103 @@ fn a_held_fetch_undoes_nothing_however_soon_it_comes() {
             assert_eq!(ids(client).await, Some(vec![]), "known bug token_begins_late");
         },
     );
+}
+
+async fn defer_settings(client: &Client, body: &Value) -> String {
+    let request = from_sdk(Request::patch("/v1/namespaces/deferred/metadata"), "python", 0);
+    let reply = send(client, 0, request, body).await;
+    reply.headers()["location"].to_str().unwrap().strip_prefix("../../..").unwrap().into()
+}
+
+#[test]
+fn late_fetches_that_add_attributes_are_applied_beside_each_other_and_beside_changes_of_settings() {
+    tell(
+        |_| {},
+        async |client| {
+            add(client, 0).await;
+            let mut addresses =
+                vec![defer_settings(client, &json!({"retention_seconds": 60})).await];
+            for id in 1..4 {
+                let write = json!({"upsert_rows": [{"id": id, format!("field{id}"): 1}]});
+                addresses.push(location(post(client, &write, 0).await));
+            }
+            add(client, 4).await;
+            sleep(ms(6_000)).await;
+            for address in addresses {
+                assert_eq!(fetch(client, 1, &address).await, 200);
+            }
+            assert_eq!(ids(client).await, Some(vec![0, 1, 2, 3, 4]));
+        },
+    );
+}
+
+#[test]
+fn a_late_fetch_does_not_undo_a_change_of_the_attribute_that_it_changes() {
+    tell(
+        |_| {},
+        async |client| {
+            let schema =
+                |is_on: bool| json!({"schema": {"note": {"type": "string", "regex": is_on}}});
+            add(client, 0).await;
+            let address = location(post(client, &schema(true), 0).await);
+            for is_on in [true, false] {
+                assert_eq!(status(client, &[], &schema(is_on)).await, 200);
+            }
+            sleep(ms(6_000)).await;
+            assert_eq!(fetch(client, 1, &address).await, 503);
+        },
+    );
+}
+
+#[test]
+fn after_a_restart_a_late_fetch_goes_by_its_own_timeout() {
+    tell(
+        |_| {},
+        async |client| {
+            add(client, 1).await;
+            let address = location(post(client, &put(1, 1), 0).await);
+            sleep(ms(1_500)).await;
+            change(client, remove(1)).await;
+            client.fleet.replace_all().await;
+            sleep(ms(5_000)).await;
+            let fetch = Request::get(address).header("x-stainless-read-timeout", "1.0");
+            assert_eq!(send(client, 1, fetch, &Value::Null).await.status(), 503);
+        },
+    );
+}
+
+#[test]
+fn a_restart_fails_no_late_write_whose_sdk_is_still_within_its_timeout() {
+    tell(
+        |_| {},
+        async |client| {
+            add(client, 0).await;
+            let address = location(post(client, &put(1, 1), 0).await);
+            sleep(ms(10_000)).await;
+            add(client, 2).await;
+            client.fleet.replace_all().await;
+            let fetch = Request::get(address).header("x-stainless-read-timeout", "60.0");
+            assert_eq!(send(client, 1, fetch, &Value::Null).await.status(), 200);
+        },
+    );
+}
+
+#[test]
+fn a_late_fetch_lifts_no_later_hold_whoever_owns_the_namespace_by_then() {
+    for is_restarted in [false, true] {
+        tell(
+            |_| {},
+            async |client| {
+                add(client, 1).await;
+                let address = defer_settings(client, &json!({"read_only": false})).await;
+                sleep(ms(7_000)).await;
+                change(client, Operation::SetReadOnly(true)).await;
+                if is_restarted {
+                    client.fleet.replace_all().await;
+                }
+                assert_eq!(fetch(client, 1, &address).await, 503);
+                assert_eq!(status(client, &[], &put(2, 1)).await, 400);
+            },
+        );
+    }
 }
