@@ -7,7 +7,7 @@ use freshet_model::request::limits::{
 };
 use freshet_model::request::{
     Attributes, CursorRequest, Expression, OutputRequest, PerGroup, QueryRequest, RankBy,
-    RecallRequest, Subquery, Trim, VectorSource,
+    RecallRequest, Subquery, Trim, VectorSource, enclose,
 };
 use freshet_model::{ClusterShare, Error, Measure, Metric, Vector, refuse};
 use serde::{Deserialize, Deserializer};
@@ -149,7 +149,7 @@ pub fn parse_query(text: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     let (envelope, body) = EnvelopeText::open(text)?;
     let (mut request, options) = parse_client_body(body)?;
     if let Some(envelope) = envelope {
-        request.enclose(envelope.parse()?)?;
+        enclose(&mut request, envelope.parse()?)?;
     }
     Ok((request, options))
 }
@@ -213,7 +213,10 @@ fn parse_queries(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
         query.into_subquery(common)
     };
     let mut queries: Vec<Subquery> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
-    queries.iter_mut().for_each(|query| query.is_page |= is_page);
+    for query in &mut queries {
+        query.is_page |= is_page;
+        query.is_in_later_fusion = matches!(fusing, Some((_, Some(1..), _)));
+    }
     let fusion = fusing.map(|(raw, offset, limit)| Fusion::parse(raw, &mut queries, offset, limit));
     Ok((
         QueryRequest(queries).with_probes(),
@@ -351,6 +354,8 @@ impl QueryBody<'_> {
             recall_target,
             cluster_share,
             is_page,
+            is_in_later_fusion: false,
+            reads_stamps: false,
             output,
             is_fused: false,
             is_probe: false,

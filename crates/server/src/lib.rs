@@ -17,6 +17,7 @@
 
 mod admission;
 mod arriving;
+mod asking;
 mod audit_headers;
 mod authorized;
 mod background;
@@ -30,6 +31,7 @@ mod examples;
 mod facts;
 mod fanout;
 mod filtered;
+mod first_pages;
 mod forward;
 mod gzip;
 mod handler;

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use freshet_api::parse_declaration;
+use freshet_model::ScalarType;
 use freshet_model::request::{Declaration, DeclaredType, EmbedDeclaration};
 use serde_json::value::to_raw_value;
 use serde_json::{Map, Value, json};
@@ -19,6 +20,14 @@ pub(crate) fn has_vector_type(declaration: &Value) -> bool {
     matches!(type_of(declaration), Some(DeclaredType::Vector(..)))
 }
 
+/// Whether `--flatten` must leave an object in the column `name` as it is, since that would otherwise be left null. Not
+/// if its type takes no object, or if its fields are attributes already.
+pub(crate) fn keeps_whole(declarations: &Declarations, name: &str) -> bool {
+    let takes_objects = |it| !matches!(type_of(it), Some(DeclaredType::Value(it)) if it.element != ScalarType::Json);
+    let is_field = |it: &String| it.strip_prefix(name).is_some_and(|rest| rest.starts_with('.'));
+    declarations.get(name).is_some_and(takes_objects) && !declarations.keys().any(is_field)
+}
+
 /// Of one that this build cannot read, it has only the type. The node is left to refuse that, and may be newer.
 pub(crate) fn meaning(name: &str, declaration: &Value) -> Declaration {
     let parsed = to_raw_value(declaration).ok().map(|it| parse_declaration(name.into(), &it));
@@ -31,6 +40,30 @@ pub(crate) fn meaning(name: &str, declaration: &Value) -> Declaration {
 
 pub(crate) fn meanings(declarations: &Declarations) -> impl Iterator<Item = Declaration> {
     declarations.iter().map(|(name, it)| meaning(name, it))
+}
+
+/// The schema in `metadata`, in which each `datetime` that keeps nanoseconds says so.
+pub(crate) fn schema_in(metadata: &Value) -> Value {
+    let mut schema = metadata["schema"].clone();
+    let names = metadata["nanosecond_attributes"].as_array().into_iter().flatten();
+    for name in names.filter_map(Value::as_str) {
+        schema.get_mut(name).into_iter().for_each(|it| it["precision"] = "ns".into());
+    }
+    schema
+}
+
+/// Makes a schema from [`schema_in`] one to declare elsewhere. Rows whose times were cut need an attribute that goes
+/// on cutting. The others ask for nanoseconds only once a row has some.
+pub(crate) fn keep_precisions(schema: &mut Declarations) -> bool {
+    let is_time = |it: &&mut Value| matches!(type_of(it), Some(DeclaredType::Value(it)) if it.element.is_time());
+    let mut has_times = false;
+    for options in schema.values_mut().filter(is_time).filter_map(Value::as_object_mut) {
+        if options.remove("precision").is_none_or(|it| it != "ns") {
+            options.insert("precision".into(), "ms".into());
+        }
+        has_times = true;
+    }
+    has_times
 }
 
 /// The vectors that models make, each with its model.

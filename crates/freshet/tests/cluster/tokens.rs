@@ -345,6 +345,24 @@ async fn a_subquery_of_the_lists_that_a_token_hides_is_refused_and_not_taken_for
 }
 
 #[tokio::test]
+async fn a_subquery_of_lists_that_a_token_may_see_is_answered() {
+    let tenants = Tenants::start().await;
+    let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    let rows = json!([
+        {"id": 1, "thread": 1, "to": "ann", "subject": "lease"}, {"id": 2, "thread": 1},
+        {"id": 3, "thread": 3, "to": "bo", "subject": "lease"},
+    ]);
+    assert_eq!(post(&key, "/v2/namespaces/m", &json!({"upsert_rows": rows})).await.0, 200);
+    let in_thread = |test| json!(["thread", "In", {"$select": "id", "filters": test}]);
+    let hers = in_thread(json!(["to", "Eq", "ann"]));
+    for filter in [json!(["Or", [["subject", "Eq", "memo"], hers]]), hers] {
+        let holder = holder_of(&tenants, &key, json!({"namespace": "m", "filters": filter})).await;
+        let on_leases = in_thread(json!(["subject", "Eq", "lease"]));
+        assert_eq!(found(&holder, &on_leases).await, json!([1, 2]));
+    }
+}
+
+#[tokio::test]
 async fn a_token_reaches_a_legal_hold_only_if_its_maker_named_it() {
     let tenants = Tenants::start().await;
     let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
@@ -373,15 +391,14 @@ async fn like_across_namespaces_counts_once_for_each_against_its_keys_rate() {
     let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
     let names = ["a", "b", "c", "d", "e"];
     futures::future::join_all(names.map(|name| fill(&key, name, false))).await;
-    let flags = "acme --access read --max-requests-per-second 10";
+    let flags = "acme --access read --max-requests-per-second 1";
     let reader = tenants.client(0, &tenants.mint_as_given(flags).await);
     let like = json!(["vector", "kNN", {"like": [{"$namespace": "a", "id": 2}]}]);
-    // Each takes half a second of the rate, so a slow machine can only help.
-    for _ in 0..6 {
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-        let query = json!({"namespaces": names, "rank_by": like, "limit": 1});
-        assert_eq!(post(&reader, "/v2/query", &query).await.0, 200);
-    }
+    let query = json!({"namespaces": names, "rank_by": like, "limit": 1});
+    assert_eq!(post(&reader, "/v2/query", &query).await.0, 200);
+    // The next must wait until that one is paid for. A slow machine only shortens the wait.
+    let next = reader.send("POST", "/v2/query", query.to_string()).await.unwrap();
+    assert!(next.retry_after().unwrap_or_default().as_secs() <= names.len() as u64, "{next:?}");
 }
 
 #[tokio::test]

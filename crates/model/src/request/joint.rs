@@ -5,9 +5,10 @@
 
 use super::by_text::{add_stand_in, vectors_of};
 use super::limits::MAX_ATTRIBUTES_EVER;
-use super::{QueryRequest, excerpt};
+use super::{OutputRequest, QueryRequest, excerpt};
 use crate::{
-    Attribute, Computation, Error, Name, Output, Query, ScalarType, Schema, VectorAttribute, refuse,
+    Attribute, Computation, Error, Name, Output, Query, ScalarType, Schema, Score, VectorAttribute,
+    refuse,
 };
 
 /// Together with one namespace's own, they must still have a [`VectorId`](crate::VectorId) each.
@@ -33,11 +34,15 @@ enum Respect {
     Type,
     /// It is `int` in some, and has widened to `float` in others.
     Width,
+    /// It cuts times to milliseconds in only some.
+    Precision,
     /// The name may lead into a `json` value there, but is no path of it.
     Nesting,
     Metric,
     Model,
     FullTextSearch,
+    /// Only some normalise its Chinese, Japanese or Korean.
+    Normalization,
     Filterable,
     Glob,
     Regex,
@@ -119,17 +124,31 @@ impl<'a> JointSchema<'a> {
         if is_widened {
             ours.element = ScalarType::Float;
         }
-        let searching = |it: &Attribute| it.text_options().map(|it| (it.analysis(), it.parameters));
+        let is_refined =
+            ours.element != theirs.element && ours.element.is_time() && theirs.element.is_time();
+        if is_refined {
+            ours.element = ScalarType::FineTime;
+        }
+        let searching = |it: &Attribute| {
+            let mut options = it.text_options()?;
+            options.normalizes = false;
+            Some((options.analysis(), options.parameters))
+        };
         let differences = [
             (
                 Respect::Type,
                 ours.array != theirs.array
                     || ours.packing != theirs.packing
                     || ours.as_path() != theirs.as_path()
-                    || ours.element != theirs.element && !theirs.untyped && !is_widened,
+                    || ours.element != theirs.element
+                        && !theirs.untyped
+                        && !is_widened
+                        && !is_refined,
             ),
             (Respect::Width, is_widened),
+            (Respect::Precision, is_refined),
             (Respect::FullTextSearch, searching(ours) != searching(theirs)),
+            (Respect::Normalization, ours.normalizes != theirs.normalizes),
             (Respect::Filterable, ours.filterable != theirs.filterable),
             (Respect::Glob, ours.glob != theirs.glob),
             (Respect::Regex, ours.regex != theirs.regex),
@@ -138,6 +157,7 @@ impl<'a> JointSchema<'a> {
         if ours.full_text_search.is_none() {
             ours.full_text_search.clone_from(&theirs.full_text_search);
         }
+        ours.normalizes |= theirs.normalizes;
         ours.filterable |= theirs.filterable;
         ours.glob |= theirs.glob;
         ours.regex |= theirs.regex;
@@ -173,9 +193,14 @@ impl<'a> JointSchema<'a> {
 
     /// Lets integers count as floats where another namespace has those, as they would in one namespace. Says whether
     /// `request` reads any such, which every part must then do under the joint schema.
+    ///
+    /// Times of two precisions are alike, except that rows with those can be merged as they are.
     pub fn widen(&mut self, request: &QueryRequest) -> bool {
-        let widened =
-            Vec::from_iter(self.clashes.extract_if(.., |it| it.respect == Respect::Width));
+        let is_width = |it: &mut Clash| matches!(it.respect, Respect::Width | Respect::Precision);
+        let mut widened = Vec::from_iter(self.clashes.extract_if(.., is_width));
+        let aggregates =
+            request.0.iter().any(|it| matches!(it.output, OutputRequest::Aggregates(..)));
+        widened.retain(|it| aggregates || it.respect == Respect::Width);
         if widened.is_empty() {
             return false;
         }
@@ -197,7 +222,9 @@ impl<'a> JointSchema<'a> {
             request.bind(&narrowed).is_ok()
         };
         let harmless = Vec::from_iter(1..=self.clashes.len()).partition_point(does_without);
-        let is_returned = |it: &&Clash| self.shows_in_rows(&queries, it);
+        let is_returned = |it: &&Clash| {
+            self.shows_in_rows(&queries, it) || self.changes_terms(request, &queries, it)
+        };
         if let Some(clash) = self.clashes.get(harmless).or(self.clashes.iter().find(is_returned)) {
             refuse!(
                 "the schemas clash: '{}' differs from another namespace in the {} of `{}`",
@@ -207,6 +234,22 @@ impl<'a> JointSchema<'a> {
             );
         }
         Ok((self.schema, queries))
+    }
+
+    /// Whether the namespaces would count different words for the keywords of `request`, which is `bound`.
+    fn changes_terms(&self, request: &QueryRequest, bound: &[Query], clash: &Clash) -> bool {
+        let terms = |queries: &[Query]| {
+            let leaves = queries.iter().flat_map(Query::scores).flat_map(Score::leaves);
+            Vec::from_iter(leaves.filter_map(|leaf| match leaf {
+                Score::Bm25(query) => Some(query.terms.clone()),
+                _ => None,
+            }))
+        };
+        clash.respect == Respect::Normalization && {
+            let mut narrowed = self.schema.clone();
+            clash.withdraw(&mut narrowed);
+            request.bind(&narrowed).is_ok_and(|other| terms(&other) != terms(bound))
+        }
     }
 
     fn shows_in_rows(
@@ -253,10 +296,12 @@ impl Clash {
         match self.respect {
             Respect::Type
             | Respect::Width
+            | Respect::Precision
             | Respect::Nesting
             | Respect::Metric
             | Respect::Model => attribute.dropped = true,
             Respect::FullTextSearch => attribute.full_text_search = None,
+            Respect::Normalization => attribute.normalizes = false,
             Respect::Filterable => attribute.filterable = false,
             Respect::Glob => attribute.glob = false,
             Respect::Regex => attribute.regex = false,
@@ -269,10 +314,14 @@ impl Respect {
     fn name(self) -> &'static str {
         match self {
             Self::Type | Self::Width => "type",
+            Self::Precision => "`precision`",
             Self::Nesting => "nesting",
             Self::Metric => "`distance_metric`",
             Self::Model => "model",
             Self::FullTextSearch => "`full_text_search` setting",
+            Self::Normalization => {
+                "normalisation, which declaring `full_text_search` again turns on,"
+            }
             Self::Filterable => "`filterable` setting",
             Self::Glob => "`glob` setting",
             Self::Regex => "`regex` setting",
