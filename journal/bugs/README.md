@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
 
 <!-- bugs -->
-There are 853: 4 open, 8 partly fixed, 23 limit, 807 fixed, 11 withdrawn, 0 refuted.
+There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -146,6 +146,7 @@ There are 853: 4 open, 8 partly fixed, 23 limit, 807 fixed, 11 withdrawn, 0 refu
 | [refused_twin_is_applied](refused_twin_is_applied.md) | fixed | lost data | Behind a proxy, the late twin of a refused change with neither header could be applied |
 | [removal_by_hand_destroys_hold](removal_by_hand_destroys_hold.md) | fixed | lost data | The manual's removal by hand destroyed a legal hold |
 | [repeated_schema_change_is_lost](repeated_schema_change_is_lost.md) | fixed | lost data | A change of the schema got a 200 and did nothing, if it had lately been refused |
+| [repeats_behind_a_proxy](repeats_behind_a_proxy.md) | fixed | lost data | The guards behind a proxy refused ordinary repeats, and one passed for a success |
 | [replaced_node_drops_usage](replaced_node_drops_usage.md) | fixed | lost data | A replaced node dropped its usage |
 | [replacement_strands_the_past](replacement_strands_the_past.md) | fixed | lost data | A new retention did not reach the rows that a load had replaced |
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
@@ -270,6 +271,7 @@ There are 853: 4 open, 8 partly fixed, 23 limit, 807 fixed, 11 withdrawn, 0 refu
 | [json_import_rounds_decimals](json_import_rounds_decimals.md) | fixed | wrong answer | An import of JSON rounded long decimals silently |
 | [lag_is_zero_after_a_restart](lag_is_zero_after_a_restart.md) | fixed | wrong answer | The lag began at zero whenever a following backup started |
 | [large_integer](large_integer.md) | fixed | wrong answer | A float attribute rounded large integers |
+| [late_fetch_is_misjudged](late_fetch_is_misjudged.md) | fixed | wrong answer | The guard against late fetches refused harmless ones, and passed harmful ones after a restart |
 | [legal_misses_listed_spellings](legal_misses_listed_spellings.md) | fixed | wrong answer | The `legal` tokenizer missed four kinds of spelling that it promises |
 | [lifted_hold_gets_500](lifted_hold_gets_500.md) | fixed | wrong answer | Lifting the hold of a damaged or revoked namespace worked, but got a 500 |
 | [like_compares_two_models](like_compares_two_models.md) | fixed | wrong answer | `like` ranked two models' vectors against each other |
