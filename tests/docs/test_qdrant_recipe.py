@@ -36,7 +36,8 @@ def test_the_recipe_writes_all_points_or_a_file_that_no_import_takes(tmp_path, m
 
     with pytest.raises(IndexError):
         run_recipe(PAGES[:1])
-    assert "before its array does" in subprocess.run(importing, capture_output=True, text=True, check=False).stderr
+    refused = subprocess.run(importing, capture_output=True, text=True, check=False)
+    assert refused.returncode == 1 and "before its array does" in refused.stderr
 
     run_recipe(PAGES)
     subprocess.run(importing, check=True)

@@ -151,6 +151,17 @@ async fn an_import_keeps_a_fine_time_or_else_stops() {
         tool_with_input(&cluster, &line, &row).await.failed("row 1: `at` has a time finer");
         assert_eq!(Table::new(&name, 0).metadata(&cluster.client(0)).await["approx_row_count"], 0);
     }
+    let files = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/files");
+    let later = r#"{"id":1,"at":["2024-03-02T10:20:30.456000"]}
+        {"id":2,"at":["2024-03-02","2024-03-02T10:20:30,0001"]}"#;
+    for (line, input, row) in [
+        ("cut8 - --format csv", "id,at\n1,2024-03-02T10:20:30.4567+01:00\n", 1),
+        (&format!("cut8 {files}/close.parquet --first-id 0"), "", 1),
+        ("cut10 - --format ndjson", later, 2),
+    ] {
+        let refusal = format!("row {row}: `at` has a time finer");
+        tool_with_input(&cluster, &format!("import {line}"), input).await.failed(&refusal);
+    }
     let row = json!({"id": 9, "at": at("0000001")}).to_string();
     let line = r#"import new - --format ndjson --schema {"at":"datetime"}"#;
     tool_with_input(&cluster, line, &row).await.ok();

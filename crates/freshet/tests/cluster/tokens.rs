@@ -277,6 +277,38 @@ async fn found(holder: &Client, filter: &Value) -> Value {
 }
 
 #[tokio::test]
+async fn the_filter_is_joined_to_each_query_and_subquery_however_it_is_spelled() {
+    let tenants = Tenants::start().await;
+    let key = tenants.client(0, &tenants.mint_as_given("acme --access write").await);
+    fill(&key, "m", true).await;
+    let holder = tenants.client(1, &token(&key, json!({"namespace": "m"})).await);
+    let ask = async |client, fields: &str| {
+        let body = format!(r#"{{"limit": 99, {fields}}}"#);
+        let reply = send(client, "POST", "/v2/namespaces/m/query", &body).await;
+        let rows = serde_json::from_slice::<Value>(&reply.body).unwrap()["rows"].take();
+        (reply.status, rows.as_array().map(Vec::len))
+    };
+    let inner = r#"["doc", "In", {"$s\u0065lect": "doc", "filters": ["id", "Eq", 5]}]"#;
+    for (fields, with_key, with_token) in [
+        (r#""filters": null"#.into(), 19, 9),
+        (r#""\u0066ilters": ["id", "Lt", 4]"#.into(), 3, 1),
+        (format!(r#""filters": ["id", "In", {{"$select": "id", "filters": {inner}}}]"#), 4, 0),
+    ] {
+        assert_eq!(ask(&key, &fields).await, (200, Some(with_key)), "{fields}");
+        assert_eq!(ask(&holder, &fields).await, (200, Some(with_token)), "{fields}");
+    }
+    let deep = format!(r#""filters": {}{{"$select": 1}}{}"#, "[".repeat(9999), "]".repeat(9999));
+    for fields in [
+        r#""filters": ["id", "Gt", 0], "filters": null"#,
+        r#""queries": [[]]"#,
+        r#""$envelope": {}"#,
+        &deep,
+    ] {
+        assert!(matches!(ask(&holder, fields).await, (400 | 422, None)), "{fields:.80}");
+    }
+}
+
+#[tokio::test]
 async fn no_header_changes_the_tenant_of_a_token() {
     let tenants = Tenants::start().await;
     let (admin, id) = (tenants.cluster.client(0), "1".repeat(20));
@@ -398,6 +430,7 @@ async fn like_across_namespaces_counts_once_for_each_against_its_keys_rate() {
     assert_eq!(post(&reader, "/v2/query", &query).await.0, 200);
     // The next must wait until that one is paid for. A slow machine only shortens the wait.
     let next = reader.send("POST", "/v2/query", query.to_string()).await.unwrap();
+    assert!(matches!(next.status, 200 | 429), "{next:?}");
     assert!(next.retry_after().unwrap_or_default().as_secs() <= names.len() as u64, "{next:?}");
 }
 

@@ -20,6 +20,8 @@ const NODES: usize = 3;
 const TENANTS: usize = 9;
 const IDS: u64 = 200;
 const BATCH_ROWS: u64 = 20;
+const FINE_TIME: &str = "2026-03-01T10:00:00.123456789Z";
+const MAX_TIMES: u64 = 100;
 
 /// Sends requests to the nodes in turn, leaving out one that is being restarted.
 struct Balancer {
@@ -44,7 +46,7 @@ struct Load {
     balancer: Balancer,
     /// How many writes each tenant has made and read back.
     rounds: [Cell<u64>; TENANTS],
-    /// Whether writes bring a new `datetime`, which the newest format keeps to the nanosecond.
+    /// Whether writes bring a `datetime` that is surely declared after the newest feature is on.
     has_times: Cell<bool>,
     is_over: Cell<bool>,
 }
@@ -63,6 +65,16 @@ fn batch_with_text(table: &Table, ids: impl Iterator<Item = u64>, version: u64) 
     for row in batch["upsert_rows"].as_array_mut().unwrap() {
         row["text"] = json!(text(row["id"].as_u64().unwrap(), version));
     }
+    // The newest format would keep this time whole, and normalise this title.
+    if table.name.ends_with(['1', '4', '7']) {
+        batch["schema"]["title"] =
+            json!({"type": "string", "full_text_search": {"tokenizer": "kuromoji"}});
+        batch["upsert_rows"][0]["title"] = json!("ｹｲﾔｸ解除");
+    }
+    // Each new attribute meets the cluster as it is then.
+    let name = format!("decided_{}", (version / 4).min(MAX_TIMES));
+    batch["schema"][&name] = json!("datetime");
+    batch["upsert_rows"][0][&name] = json!(FINE_TIME);
     batch
 }
 
@@ -93,7 +105,7 @@ impl Load {
             batch["deletes"] = json!([deleted]);
             if self.has_times.get() {
                 batch["schema"]["filed"] = json!("datetime");
-                batch["upsert_rows"][0]["filed"] = json!("2026-03-01T10:00:00.123456789Z");
+                batch["upsert_rows"][0]["filed"] = json!(FINE_TIME);
             }
             self.balancer.send(&table.name, &batch).await;
             table.expect(ids.clone(), version);

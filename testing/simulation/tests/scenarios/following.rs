@@ -239,7 +239,10 @@ fn a_time_whose_interim_backup_has_expired_is_refused() {
 
 #[test]
 fn a_namespace_that_is_repaired_from_a_following_backup_is_backed_up_again() {
-    for is_restarted in [false, true] {
+    // A name whose visits have failed is tried again after a growing pause.
+    for (holds_back, is_restarted, wait_ms) in
+        [(false, false, 60_000), (true, false, 120_000), (true, true, 0)]
+    {
         tell_once(
             |_| {},
             async |client| {
@@ -263,7 +266,7 @@ fn a_namespace_that_is_repaired_from_a_following_backup_is_backed_up_again() {
                     sleep(ms(30_000)).await;
                     (0..3).for_each(|node| fleet.kill(node));
                     sleep(ms(60_000)).await;
-                    is_held.store(true, Relaxed);
+                    is_held.store(holds_back, Relaxed);
                     for prefix in
                         ["heads/tenant", "floors/tenant", "namespaces/tenant/", "chores/tenant/"]
                     {
@@ -288,7 +291,7 @@ fn a_namespace_that_is_repaired_from_a_following_backup_is_backed_up_again() {
                     client.perform(NAME, remove(1)).await;
                     is_done.store(true, Relaxed);
                     is_held.store(false, Relaxed);
-                    sleep(ms(if is_restarted { 0 } else { 120_000 })).await;
+                    sleep(ms(wait_ms)).await;
                 };
                 follow(&site, None, futures::future::join(repair, keep_busy)).await;
                 if is_restarted {

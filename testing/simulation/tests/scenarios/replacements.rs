@@ -4,7 +4,7 @@ use freshet_simulation::purge_deadline;
 use serde_json::json;
 
 use super::copies::{KEY, copy, with_mark};
-use super::erasure::{await_purge, purge_status};
+use super::erasure::purge_status;
 use super::loads::{parts, stage};
 use super::undo::{HOUR, MINUTE, holding_row_7, path, retain, rewind};
 use super::*;
@@ -132,26 +132,29 @@ fn a_head_and_floor_from_before_a_load_are_ruled_out_and_get_none_of_it_collecte
 
 #[test]
 fn a_purge_also_removes_the_deleted_rows_that_a_copy_brings_back_meanwhile() {
-    let told = world::run(0, async |world| {
-        let mut plan = Plan::default();
-        (plan.settings.grace, plan.settings.purge_within) = (ms(30_000), 24 * HOUR);
-        let client = &Client::new(Fleet::launch(&world, plan));
-        client.fleet.settle().await;
-        // The segment is too large to be merged for one deleted row.
-        client.perform(NAME, upsert(client, (0..120).chain([BALLAST_ID]), 0)).await;
-        client.await_index(NAME).await;
-        client.perform(NAME, remove(7)).await;
-        sleep(10 * MINUTE).await;
-        assert_eq!(client.insist(KEY, "branch", &copy()).await.0, Answer::Yes);
-        client.perform(NAME, Operation::Purge).await;
-        sleep(ms(10_000)).await;
-        client.perform(NAME, Operation::Delete).await;
-        let back = json!({"copy_from_namespace": "branch"});
-        client.manage("POST", format!("/v2/namespaces/{NAME}"), back).await;
-        assert_eq!(with_mark(client, "namespaces/branch/segments/", b"/0007").len(), 1);
-        assert_eq!(purge_status(client, NAME).await["is_purging"], true);
-        await_purge(client, NAME).await;
-        assert_eq!(holding_row_7(client), [""; 0]);
-    });
-    told.unwrap();
+    for seed in 0..8 {
+        let told = world::run(seed, async |world| {
+            let mut plan = Plan::default();
+            (plan.settings.grace, plan.settings.purge_within) = (ms(30_000), 24 * HOUR);
+            let client = &Client::new(Fleet::launch(&world, plan));
+            client.fleet.settle().await;
+            // The segment is too large to be merged for one deleted row.
+            client.perform(NAME, upsert(client, (0..120).chain([BALLAST_ID]), 0)).await;
+            client.await_index(NAME).await;
+            client.perform(NAME, remove(7)).await;
+            sleep(10 * MINUTE).await;
+            assert_eq!(client.insist(KEY, "branch", &copy()).await.0, Answer::Yes);
+            client.perform(NAME, Operation::Purge).await;
+            sleep(ms(10_000)).await;
+            client.perform(NAME, Operation::Delete).await;
+            let back = json!({"copy_from_namespace": "branch"});
+            client.manage("POST", format!("/v2/namespaces/{NAME}"), back).await;
+            assert_eq!(with_mark(client, "namespaces/branch/segments/", b"/0007").len(), 1);
+            assert_eq!(purge_status(client, NAME).await["is_purging"], true);
+            sleep(30 * MINUTE).await;
+            assert_eq!(purge_status(client, NAME).await["is_purging"], false);
+            assert_eq!(holding_row_7(client), [""; 0]);
+        });
+        told.unwrap();
+    }
 }
