@@ -61,10 +61,14 @@ impl Sample {
 
     /// A store that is evenly slow is sound.
     pub fn soundness(&self, now: Instant) -> Soundness {
-        let mut delays = Vec::from_iter(self.0.iter().filter_map(|(_, outcome)| match outcome {
-            Outcome::Took(delay) => Some(*delay),
-            Outcome::Awaited | Outcome::Failed => None,
-        }));
+        // This runs twenty times a second, even in an idle process, so it allocates nothing.
+        let (mut delays, mut count) = ([Duration::ZERO; SAMPLED_READS], 0);
+        for (_, outcome) in &self.0 {
+            if let Outcome::Took(delay) = outcome {
+                (delays[count], count) = (*delay, count + 1);
+            }
+        }
+        let delays = &mut delays[..count];
         delays.sort_unstable();
         let limit = delays.get(delays.len() / 4).copied().unwrap_or_default() * 2 + LATE_MARGIN;
         let is_missed = |(sent, outcome): &&(Instant, Outcome)| match *outcome {
