@@ -6,6 +6,7 @@ The Python that runs this needs turbopuffer's SDK.
 
 import os
 import re
+import signal
 import socket
 import subprocess
 import sys
@@ -100,3 +101,48 @@ def test_a_server_ends_with_a_program_that_crashes(python):
     while is_listening(url):
         assert time.monotonic() < deadline
         time.sleep(0.2)
+
+
+class KnownBugError(Exception):
+    """The one failure that a test of an open bug expects."""
+
+
+def comes_true(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not condition() and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return condition()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="known bug private_server_leaves_its_rows")
+def test_a_private_server_leaves_nothing_when_its_program_crashes(python, tmp_path):
+    code = """
+server = freshet_db.serve()
+rows_of(server).write(upsert_rows=[{"id": 7}])
+print(server.url, flush=True)
+os._exit(0)
+"""
+    url = python(PRELUDE + code)
+    assert comes_true(lambda: not is_listening(url), 120)
+    if not comes_true(lambda: not list(tmp_path.iterdir()), 5):
+        raise KnownBugError
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="known bug pool_keeps_private_server_alive")
+def test_a_server_ends_with_a_program_that_crashes_though_a_forked_worker_lives_on(python):
+    code = """
+import time
+url = freshet_db.serve().url
+if worker := os.fork():
+    print(url, worker, flush=True)
+else:
+    os.closerange(1, 3)
+    time.sleep(600)
+os._exit(0)
+"""
+    url, worker = python(PRELUDE + code).split()
+    has_ended = comes_true(lambda: not is_listening(url), 5)
+    os.kill(int(worker), signal.SIGKILL)
+    assert comes_true(lambda: not is_listening(url), 120)
+    if not has_ended:
+        raise KnownBugError

@@ -143,3 +143,18 @@ def test_an_old_sdks_second_deletion_of_a_name_is_told_unknown_and_deletes_nothi
         delete_with_aiohttp(URL, name, **AS_AN_OLD_SDK)
     assert raised.value.response.headers["x-should-retry"] == "false"
     assert ids(URL, name) == [1, 2]
+
+
+class KnownBugError(Exception):
+    """The one failure that a test of an open bug expects."""
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="known bug second_deletion_told_unknown")
+def test_an_old_sdk_can_use_and_delete_a_name_twice(name):
+    write_with_python(URL, name)
+    delete_with_aiohttp(URL, name, **AS_AN_OLD_SDK)
+    write_with_python(URL, name)
+    try:
+        delete_with_aiohttp(URL, name, **AS_AN_OLD_SDK)
+    except InternalServerError as error:
+        raise KnownBugError from error

@@ -461,3 +461,9 @@ fn a_sponsor_that_lacks_the_bucket_hears_of_an_eviction_from_those_that_back_it(
     let says_yes = |node| sponsor.freshness.says_yes(&sponsor.view, founder(node), sponsor.now);
     assert!(says_yes(2) && !says_yes(1));
 }
+
+#[test]
+#[should_panic(expected = "known bug two_losses_after_a_restart")]
+fn a_process_that_has_rejoined_across_a_split_is_taken_as_a_second_sponsor_at_once() {
+    assert!(takes_second_sponsor_at_once(true), "known bug two_losses_after_a_restart");
+}

@@ -126,3 +126,42 @@ async fn an_upload_beyond_its_keys_connections_soon_gives_up_its_place() {
     let ended = tokio::time::timeout(std::time::Duration::from_secs(8), first_to_end).await;
     assert_eq!(ended.expect("it keeps its place").0, (Some(429), None));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug pins_move_together")]
+async fn pins_that_move_to_one_node_keep_to_the_limit() {
+    let tenants = Tenants::start().await;
+    let acme = tenants.client(0, &tenants.mint("acme --access write --prefix acme-").await);
+    let body = json!({"pinning": {"replicas": 200}}).to_string();
+    // Each of the two nodes allows one such pin.
+    let mut pinned = Vec::new();
+    for name in (0..40).map(|number| format!("acme-{number}")) {
+        tenants.create(&[&name]).await;
+        let reply = send(&acme, "PATCH", &format!("/v1/namespaces/{name}/metadata"), &body).await;
+        pinned.extend((reply.status == 200).then_some(name));
+        if pinned.len() == 2 {
+            break;
+        }
+    }
+    assert_eq!(pinned.len(), 2);
+    tenants.cluster.node(1).terminate().await;
+    let mut replicas = 0;
+    for name in &pinned {
+        let metadata = settled(async || acme.metadata(name).await).await.ok().unwrap();
+        replicas += metadata["pinning"]["replicas"].as_u64().unwrap_or(0);
+    }
+    assert!(replicas <= 256, "known bug pins_move_together");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug limits_overshot")]
+async fn writes_that_race_create_no_more_namespaces_than_their_key_may_have() {
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access write --prefix acme- --max-namespaces 3").await;
+    let (client, row) = (tenants.client(0, &key), json!({"upsert_rows": [{"id": 1}]}));
+    let write =
+        async |number| settled(async || client.write(&format!("acme-{number}"), &row).await).await;
+    write(0).await.ok().unwrap();
+    let replies = futures::future::join_all((1..40).map(write)).await;
+    assert!(replies.iter().filter(|it| it.status == 200).count() < 3, "known bug limits_overshot");
+}

@@ -173,3 +173,14 @@ async fn adopting_an_old_roster_turns_no_feature_off_and_no_other_on() {
         }
     }
 }
+
+/// Nothing has read the namespace since the older build did.
+#[tokio::test]
+#[should_panic(expected = "known bug older_objects_name_no_owner")]
+async fn an_older_builds_entry_in_another_namespace_is_damage() {
+    let slot = "log/0000000002/000000000000";
+    let cluster = serve_misplaced(&format!("logged/{slot}"), &format!("cases/{slot}")).await;
+    let status = final_status(&cluster.client(0), "cases").await;
+    assert!(status != 200, "known bug older_objects_name_no_owner");
+    assert_eq!(status, 500);
+}

@@ -64,3 +64,29 @@ async fn a_follower_that_lacks_a_text_index_leaves_the_query_to_the_owner() {
         assert_eq!(answered(client, "owner").await + answered(client, "probe").await, 0);
     }
 }
+
+/// With no indexer, the index is never built.
+#[tokio::test]
+#[should_panic(expected = "known bug rebuild_gives_409")]
+async fn keyword_queries_go_on_while_a_change_of_options_awaits_its_index() {
+    let cluster = Cluster::start(1, &[]).await;
+    let client = cluster.client(0);
+    let write =
+        async |body| settled(async || client.write("large", &body).await).await.ok().unwrap();
+    let ranked = json!({"rank_by": ["text", "BM25", "duty"], "top_k": 1});
+    let status = async || settled(async || client.query("large", &ranked).await).await.status;
+    let ids = Vec::from_iter(0..110_000);
+    let columns = json!({"id": ids, "text": vec!["duty"; ids.len()]});
+    let schema = json!({"text": {"type": "string", "full_text_search": true}});
+    write(json!({"upsert_columns": columns, "schema": schema})).await;
+    until_true("it is indexed", async || {
+        let metadata = settled(async || client.metadata("large").await).await.ok().unwrap();
+        metadata["index"]["status"] == "up-to-date"
+    })
+    .await;
+    assert_eq!(status().await, 200);
+
+    cluster.indexer(0).kill().await;
+    write(json!({"schema": {"text": {"full_text_search": {"stemming": true}}}})).await;
+    assert_eq!(status().await, 200, "known bug rebuild_gives_409");
+}

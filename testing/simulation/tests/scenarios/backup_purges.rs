@@ -1,6 +1,6 @@
 //! Purges of what a backup holds, or of what a restore has uploaded or may yet upload.
 
-use freshet_backup::Restored;
+use freshet_backup::{Options, Restored, Selection, Transfers};
 use freshet_bucket::StoreError;
 use freshet_storage::paths::MARKERS;
 use futures::FutureExt;
@@ -249,4 +249,35 @@ async fn check_that_the_purge_waits(client: &Client) {
         sleep(ms(1_000)).await;
     }
     super::erasure::await_purge(client, "restored").await;
+}
+
+#[test]
+#[should_panic(expected = "known bug carried_backup_keeps_deleted_rows")]
+fn a_purged_row_leaves_the_backups_though_its_namespace_is_left_out() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let operator = Operator::new(client);
+            operator.back_up().await;
+            client.perform("other", upsert(client, [1], 0)).await;
+            succeed(client, 0, remove(7)).await;
+            succeed(client, 0, Operation::Purge).await;
+            super::erasure::await_purge(client, NAME).await;
+            let selection = Selection { prefix: Some("other".into()), ..Selection::default() };
+            let options = &Options { selection, keep: Some(Duration::ZERO), ..Options::default() };
+            let transfers = &Transfers::new(operator.host.clone(), 4 << 20);
+            let taken =
+                freshet_backup::take(&operator.cluster, &operator.archive, transfers, options)
+                    .await;
+            operator
+                .restore(client, &[taken.unwrap().catalog.namespaces.pop_last().unwrap()])
+                .await;
+            let rows = client.insist(0, "restored", &READ).await.0;
+            assert!(
+                rows == client.perform(NAME, READ).await,
+                "known bug carried_backup_keeps_deleted_rows"
+            );
+        },
+    );
 }

@@ -265,3 +265,19 @@ fn the_lease_of_an_older_member_is_waited_out_once_and_then_forgotten() {
         },
     );
 }
+
+/// The write is the first thing to make it look at a peer's clock, so it may have been held through the freeze.
+#[test]
+#[should_panic(expected = "known bug woken_router_refuses_new_write")]
+fn a_router_that_has_just_woken_from_a_freeze_takes_a_new_write() {
+    tell(six_nodes, async |client| {
+        let (_, router) = create(client).await;
+        sleep(ms(5_000)).await;
+        let frozen = client.fleet.computer(router).unwrap().freeze();
+        sleep(ms(500)).await;
+        drop(frozen);
+        let attempt = client.try_once(router, NAME, upsert(client, [2], 0), CALM_PATIENCE).await;
+        assert_ne!(attempt, Attempt::Refused(503), "known bug woken_router_refuses_new_write");
+        assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+    });
+}

@@ -5,10 +5,10 @@ use super::*;
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-/// Keeps asking for the namespace, and kills each node that reads its log.
-async fn kill_its_readers(client: &Client, length: Duration) {
+/// Keeps asking for the namespace, and kills each node that reads its log. Counts those.
+async fn kill_its_readers(client: &Client, length: Duration) -> usize {
     let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
-    let end = fleet.world.now() + length;
+    let (end, mut victims) = (fleet.world.now() + length, 0);
     let kill = async {
         while fleet.world.now() < end {
             sleep(ms(5)).await;
@@ -19,6 +19,7 @@ async fn kill_its_readers(client: &Client, length: Duration) {
             // Long enough for its claim to land, and too short for it to finish opening.
             sleep(ms(220)).await;
             fleet.kill(victim);
+            victims += 1;
             storage.take_requests();
             fleet.start(victim);
         }
@@ -34,6 +35,7 @@ async fn kill_its_readers(client: &Client, length: Duration) {
         () = kill => {}
         () = ask => {}
     }
+    victims
 }
 
 /// Leaves the namespace set aside, with a log that is not indexed.
@@ -359,4 +361,17 @@ fn an_indexer_that_is_stuck_in_one_job_holds_up_no_other_while_another_is_free()
             assert!(unindexed <= 1, "{unindexed}");
         },
     );
+}
+
+#[test]
+#[should_panic(expected = "known bug deadly_namespace")]
+fn a_namespace_that_kills_whoever_opens_it_does_not_kill_every_node() {
+    tell(without_indexers, async |client| {
+        let (owner, _) = create(client).await;
+        client.fleet.kill(owner);
+        client.fleet.start(owner);
+        client.fleet.world.storage.take_requests();
+        let deaths = kill_its_readers(client, 2 * MINUTE).await;
+        assert!(deaths < client.fleet.plan.nodes, "known bug deadly_namespace: {deaths} deaths");
+    });
 }

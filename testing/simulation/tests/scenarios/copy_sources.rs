@@ -574,3 +574,25 @@ fn two_different_copies_that_are_both_refused_leave_no_deleted_source_for_the_ne
         assert_eq!(post(next).await, 404);
     });
 }
+
+#[test]
+#[should_panic(expected = "known bug hold_of_damaged_source")]
+fn a_legal_hold_of_a_damaged_source_is_refused_as_a_copy_is() {
+    tell(
+        |_| {},
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+            client.await_index(NAME).await;
+            let [key] = &segments(client, NAME)[..] else { panic!("not one segment") };
+            let exact = storage.read(key).unwrap();
+            let mut damaged = exact.to_vec();
+            damaged[exact.len() / 2] ^= 1;
+            storage.overwrite(key, Some(damaged.into()));
+            let body = serde_json::json!({"branch_from_namespace": NAME, "read_only": true});
+            let status = client.status_of(0, "POST", "/v2/namespaces/hold".into(), body).await;
+            assert_eq!(status, 500, "known bug hold_of_damaged_source: {status}");
+            storage.overwrite(key, Some(exact));
+        },
+    );
+}

@@ -404,3 +404,42 @@ fn a_hedged_query_kills_no_third_replica() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug insisting_client_kills")]
+fn a_client_that_never_stops_resending_kills_no_third_node() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let requests = async {
+                for count in (0..12).take_while(|_| ranked(client).len() >= NODES - 2) {
+                    let door = ranked(client).pop().unwrap();
+                    client.send_numbered(door, DEADLY, &copy(), count, ms(60_000)).await;
+                    sleep(ms(500)).await;
+                }
+            };
+            assert!(count_victims(client, requests).await <= 2, "known bug insisting_client_kills");
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug fanout_kills_all")]
+fn a_query_across_namespaces_reaches_no_third_node_before_any_has_survived_it() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let world = &client.fleet.world;
+            let names = Vec::from_iter((0..40).map(|number| format!("{DEADLY}-{number}")));
+            let query = serde_json::json!({"namespaces": names, "top_k": 1});
+            world.storage.take_requests();
+            // No part can end sooner, since each has to read its head.
+            let asked = client.status_of(0, "POST", "/v2/query".into(), query);
+            assert!(tokio::time::timeout(ms(90), asked).await.is_err());
+            let reads = world.storage.take_requests();
+            let has_it =
+                |node: &usize| reads.iter().any(|it| it.from == *node && it.key.contains(DEADLY));
+            assert!((0..NODES).filter(has_it).count() <= 2, "known bug fanout_kills_all");
+        },
+    );
+}

@@ -284,3 +284,20 @@ fn a_random_keys_refusal_keeps_its_status_though_its_text_is_encrypted() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug upload_outlasts_receipts")]
+fn a_resend_is_recognised_two_days_later() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            let write = upsert(client, [1], 0);
+            apply(client, &write, 0).await;
+            apply(client, &Operation::Delete, 0).await;
+            sleep(ms(400_000)).await;
+            shut_down_for(client, 48 * HOUR).await;
+            send(client, &write, 1).await;
+            assert_eq!(ids(client).await, None, "known bug upload_outlasts_receipts");
+        },
+    );
+}

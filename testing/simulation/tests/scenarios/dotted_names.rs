@@ -112,3 +112,21 @@ fn an_excluded_path_is_gone_at_every_depth() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug small_misreadings")]
+fn a_path_of_integers_takes_both_zeros_or_neither() {
+    tell(
+        |_| {},
+        async |client| {
+            let schema = json!({"source": {"type": "json", "paths": {"page": "int"}}});
+            let rows =
+                [(1, 0.0), (2, -0.0)].map(|(id, it)| json!({"id": id, "source": {"page": it}}));
+            let body = json!({"schema": schema, "upsert_rows": rows});
+            assert_eq!(try_write(client, "zeros", body).await.0, 200);
+            let body = json!({"filters": ["source.page", "Eq", 0], "top_k": 9});
+            let reply = client.manage("POST", "/v2/namespaces/zeros/query".into(), body).await;
+            assert_ne!(reply["rows"].as_array().unwrap().len(), 1, "known bug small_misreadings");
+        },
+    );
+}

@@ -273,3 +273,45 @@ fn a_purge_ends_under_restarts_though_its_name_is_deleted_and_used_again() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug restarts_stop_sweeps")]
+fn a_deleted_namespace_leaves_the_bucket_though_no_node_lasts_for_a_grace_period() {
+    let adjust =
+        |plan: &mut Plan| (plan.settings.purge_within, plan.settings.grace) = (MINUTE, ms(30_000));
+    tell(adjust, async |client| {
+        let fleet = &client.fleet;
+        create(client).await;
+        client.perform(NAME, Operation::Delete).await;
+        let deadline = fleet.world.now() + freshet_simulation::purge_deadline(&fleet.plan.settings);
+        while fleet.world.now() < deadline {
+            fleet.replace_all().await;
+            sleep(ms(15_000)).await;
+        }
+        assert!(super::undo::holding_row_7(client).is_empty(), "known bug restarts_stop_sweeps");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug purge_done_before_late_put")]
+fn no_segment_that_lands_late_brings_a_row_back_into_the_bucket_after_its_purge() {
+    tell(
+        |plan| plan.indexers = 2,
+        async |client| {
+            // Each job whose upload is held up is given to the other indexer in the end.
+            let uploads = client.fleet.world.hold_segments(INDEXER);
+            for change in
+                [upsert(client, [7, BALLAST_ID], 0), upsert(client, [7, BALLAST_ID], 1), remove(7)]
+            {
+                client.perform(NAME, change).await;
+                client.perform(NAME, Operation::Purge).await;
+                await_purge(client, NAME).await;
+            }
+            assert_eq!(super::undo::holding_row_7(client), [""; 0]);
+            drop(uploads);
+            sleep(ms(1_000)).await;
+            let holding = super::undo::holding_row_7(client);
+            assert_eq!(holding, [""; 0], "known bug purge_done_before_late_put");
+        },
+    );
+}

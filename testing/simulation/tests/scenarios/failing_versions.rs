@@ -205,3 +205,37 @@ fn ask_through_a_long_revocation(is_plain: bool) {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug failing_key_version_is_missed")]
+fn a_node_that_has_just_started_deletes_it_though_the_store_does_not_say_why() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            fill(client).await;
+            set_failing(client, "", Some(ReadFailure::Unavailable(1.0)));
+            super::digests::shut_down_for(client, ms(0)).await;
+            query(client).await;
+            sleep(MINUTE).await;
+            assert!(is_deleted(client).await, "known bug failing_key_version_is_missed");
+        },
+    );
+}
+
+/// No peer can tell it that it was away.
+#[test]
+#[should_panic(expected = "known bug frozen_clock_stretches_key_lease")]
+fn a_lone_node_that_was_frozen_with_its_clock_serves_no_row_a_minute_after_a_revocation() {
+    tell(
+        |plan| (plan.nodes, plan.indexers) = (1, 0),
+        async |client| {
+            assert_eq!(put(client, 1).await, 200);
+            assert_eq!(query(client).await, 200);
+            let frozen = client.fleet.computer(0).unwrap().freeze();
+            client.fleet.world.storage.set_revoked("k", true);
+            sleep(2 * MINUTE).await;
+            drop(frozen);
+            assert_ne!(query(client).await, 200, "known bug frozen_clock_stretches_key_lease");
+        },
+    );
+}

@@ -207,3 +207,18 @@ fn serve_old_rows_beside_a_log_of(entries: usize) {
         client.fleet.world.fence_the_vanished().await;
     });
 }
+
+/// A fix needs evidence of their end that no operator gives, since a frozen node looks just like a vanished one.
+#[test]
+#[should_panic(expected = "known bug unfenced_waits_for_ever")]
+fn a_cluster_whose_machines_are_all_replaced_takes_writes_again_by_itself() {
+    tell(sponsored, async |client| {
+        let fleet = &client.fleet;
+        create(client).await;
+        fleet.addresses().for_each(|it| fleet.vanish(it));
+        fleet.replace_all().await;
+        sleep(ms(600_000)).await;
+        let attempt = client.try_once(0, NAME, upsert(client, [2], 2), CALM_PATIENCE).await;
+        assert!(matches!(attempt, Attempt::Answered(_)), "known bug unfenced_waits_for_ever");
+    });
+}

@@ -409,3 +409,30 @@ fn no_single_receipt_overfills_the_pool() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug purges_take_longer")]
+fn no_key_brings_a_deleted_id_out_of_the_bucket_after_the_deadline() {
+    tell(
+        |plan| plan.settings.purge_within = ms(20_000),
+        async |client| {
+            let fleet = &client.fleet;
+            // The request does not name the id, so a new process can only have it from the bucket.
+            let is_id_returned = async || {
+                let body =
+                    json!({"delete_by_filter": ["id", "NotEq", ""], "return_affected_ids": true});
+                let request = http::Request::post(NAMESPACE).header("idempotency-key", 2);
+                let request = request.body(Bytes::from(body.to_string())).unwrap();
+                let (host, node) = (fleet.computer(0).unwrap().host(), fleet.node(0).unwrap());
+                let reply = host.spawn(async move { node.handle(request).await }).await;
+                assert_eq!(reply.status(), 200);
+                String::from_utf8_lossy(reply.body()).contains(SECRET_ID)
+            };
+            assert_eq!(call(client, 0, 1, write(SECRET_ID)).await, 200);
+            assert!(is_id_returned().await);
+            sleep(freshet_simulation::purge_deadline(&fleet.plan.settings)).await;
+            fleet.replace_all().await;
+            assert!(!is_id_returned().await, "known bug purges_take_longer");
+        },
+    );
+}

@@ -305,3 +305,19 @@ fn an_outage_that_follows_a_narrow_link_is_noticed_as_soon_as_any_other() {
         assert_eq!(told.unwrap(), Attempt::Refused(503), "{sponsors} sponsors");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug narrow_link_ends_lease")]
+fn a_node_stays_a_member_and_ready_through_a_burst_that_takes_its_link_over_ten_seconds() {
+    let flooded = flood(0, 24, narrow(500_000));
+    assert!(
+        flooded.are_members_kept && flooded.unready.is_none(),
+        "known bug narrow_link_ends_lease: {flooded:?}"
+    );
+}
+
+#[test]
+fn a_node_with_sponsors_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed() {
+    let flooded = flood(3, 8, narrow(2_000_000));
+    assert!(flooded.unready.is_none() && flooded.are_members_kept, "{flooded:?}");
+}

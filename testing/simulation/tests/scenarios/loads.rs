@@ -302,3 +302,13 @@ fn a_loads_schema_grows_and_embeds_as_that_of_the_same_writes_does() {
         assert_eq!(contents("loaded").await, contents("written").await);
     });
 }
+
+#[test]
+#[should_panic(expected = "known bug load_dies_with_its_owner")]
+fn a_load_outlasts_an_orderly_stop_of_its_owner() {
+    tell(adjust, async |client| {
+        let load = stage(client, json!({}), &parts(client, 4)).await;
+        client.fleet.stop(client.fleet.holders(NAME)[0]).await;
+        assert_eq!(load.finish(4).await, Ok(()), "known bug load_dies_with_its_owner");
+    });
+}

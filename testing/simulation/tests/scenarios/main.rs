@@ -34,6 +34,7 @@ mod fencing;
 mod first_requests;
 mod followers;
 mod following;
+mod given_up;
 mod health;
 mod held_bodies;
 mod hot_sets;

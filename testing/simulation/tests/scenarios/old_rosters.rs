@@ -293,3 +293,16 @@ fn a_floor_that_keeps_vanishing_raises_no_false_alarm_while_nodes_restart_in_tur
         );
     }
 }
+
+/// Its clock, and every object that a warm query reads, are just as if it had never stopped.
+#[test]
+#[should_panic(expected = "known bug old_roster")]
+fn a_node_whose_clock_stood_still_refuses_if_the_floor_is_put_back_exactly_as_it_knew_it() {
+    tell(
+        |_| {},
+        async |client| {
+            let is_stale = is_stale_after_a_rollback(client, true, |[_, it]| it).await;
+            assert!(!is_stale, "known bug old_roster: the deleted row is returned");
+        },
+    );
+}

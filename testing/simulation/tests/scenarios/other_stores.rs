@@ -290,3 +290,16 @@ fn a_process_that_leaves_does_not_report_that_its_store_is_a_copy() {
     assert!(told.as_ref().unwrap().contains("another store"), "{told:?}");
     assert_eq!(errors.try_iter().count(), 0);
 }
+
+/// It gives the same reply to every request as the original would.
+#[test]
+#[should_panic(expected = "known bug endpoint_leads_to_copy")]
+fn no_write_is_acknowledged_on_a_copy_that_is_exactly_current() {
+    tell(
+        |_| {},
+        async |client| {
+            let is_lost = change_a_copy_at_once(client, ms(0), remove(1)).await;
+            assert!(!is_lost, "known bug endpoint_leads_to_copy: an acknowledged write is lost");
+        },
+    );
+}

@@ -266,3 +266,36 @@ fn a_wrong_fence_makes_no_answer_stale_while_half_of_the_members_read_the_roster
         .await;
     });
 }
+
+#[test]
+#[should_panic(expected = "known bug one_sponsor_ends_outage_queries")]
+fn one_of_only_three_processes_may_die_in_an_outage() {
+    tell(
+        |plan| (plan.nodes, plan.indexers, plan.sponsors) = (2, 1, 3),
+        async |client| {
+            let (owner, _) = create_and_settle(client).await;
+            let _outage = client.fleet.world.sever(Place::Processes, Place::Bucket);
+            expect_quick_answers(client, ms(5_000), ms(50)).await;
+            client.fleet.kill(client.fleet.plan.nodes);
+            sleep(ms(5_000)).await;
+            let attempt = client.try_once(owner, NAME, READ, CALM_PATIENCE).await;
+            assert!(is_answered(&attempt), "known bug one_sponsor_ends_outage_queries");
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug outage_has_exceptions")]
+fn an_owner_that_pauses_in_an_outage_answers_again_afterwards() {
+    tell(with_sponsors, async |client| {
+        let (owner, _) = create_and_settle(client).await;
+        let _outage = client.fleet.world.sever(Place::Processes, Place::Bucket);
+        expect_quick_answers(client, ms(5_000), ms(50)).await;
+        let pause = client.fleet.computer(owner).unwrap().pause();
+        sleep(ms(5_000)).await;
+        drop(pause);
+        sleep(ms(10_000)).await;
+        let attempt = client.try_once(owner, NAME, READ, CALM_PATIENCE).await;
+        assert!(is_answered(&attempt), "known bug outage_has_exceptions");
+    });
+}

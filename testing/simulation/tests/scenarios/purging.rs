@@ -576,3 +576,19 @@ fn a_row_is_purged_though_it_falls_due_long_after_the_last_receipt_has_expired()
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug purges_take_longer")]
+fn the_deadline_holds_however_many_namespaces_a_lost_node_leaves() {
+    let adjust = |plan: &mut Plan| (plan.nodes, plan.settings.purge_within) = (1, ms(20_000));
+    tell(adjust, async |client| {
+        // With no indexer, every one of them is left with work to do.
+        client.fleet.kill(client.fleet.plan.nodes);
+        inherit_on_a_full_node(client, 400).await;
+        sleep(purge_deadline(&client.fleet.plan.settings)).await;
+        let was_late = !traces(client).is_empty();
+        sleep(ms(200_000)).await;
+        assert_eq!(traces(client), [""; 0], "it was never purged");
+        assert!(!was_late, "known bug purges_take_longer");
+    });
+}

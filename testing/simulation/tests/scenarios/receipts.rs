@@ -360,3 +360,22 @@ fn behind_a_proxy_no_late_first_attempt_brings_back_a_namespace_whose_log_was_lo
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug new_keys_refused_after_damage")]
+fn a_new_key_is_served_an_hour_after_the_deletion_of_a_damaged_namespace() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = upsert(client, [20], 0);
+            let applied = client.attempt(0, "broken", &write, Some(1_001), CALM_PATIENCE);
+            delete_after_a_loss(client, FIRST_KEY, applied).await;
+            sleep(ms(3_600_000)).await;
+            let request =
+                http::Request::post("/v2/namespaces/broken").header("idempotency-key", "new");
+            let body = json!({"upsert_rows": [{"id": 1}]});
+            let status = crate::keys::send(client, 0, request, body).await;
+            assert_eq!(status, 200, "known bug new_keys_refused_after_damage");
+        },
+    );
+}

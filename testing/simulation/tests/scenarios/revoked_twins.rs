@@ -245,3 +245,17 @@ fn an_undeletion_recovers_the_receipts_that_a_revocation_hid_from_the_deletion()
         );
     }
 }
+
+/// A client that takes the 424 for final, and tries again under a new key, applies its write twice.
+#[test]
+#[should_panic(expected = "known bug refusal_hides_success")]
+fn the_resend_of_an_applied_write_gets_its_first_answer_during_a_revocation() {
+    tell(
+        |plan| plan.nodes = 1,
+        async |client| {
+            assert_eq!(put(client, &[KEY], 1).await, 200);
+            set_revoked(client, true).await;
+            assert_eq!(put(client, &[KEY], 1).await, 200, "known bug refusal_hides_success");
+        },
+    );
+}

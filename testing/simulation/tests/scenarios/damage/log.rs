@@ -366,3 +366,21 @@ fn the_loss_of_both_keys_of_an_entry_is_noticed_once_the_floor_has_followed() {
 fn the_loss_of_both_keys_of_an_entry_is_noticed_if_its_owner_died_as_it_acknowledged_it() {
     assert_eq!(rows_without_the_last_entry(ms(0)), Err(500));
 }
+
+/// The bucket is then exactly what it would be had the owner died before it sent the entry.
+#[test]
+#[should_panic(expected = "known bug lost_last_entry")]
+fn the_loss_of_an_entry_together_with_every_object_that_mentions_it_is_noticed() {
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..1).await;
+        let older_floor = rig.world.storage.read(FLOOR);
+        rig.append(NAME, 1..2).await;
+        rig.kill_all();
+        assert!(rig.replace(&slot(NAME, 1, 1), None).is_some());
+        rig.replace(FLOOR, older_floor);
+        rig.restart_node().await;
+        let rows = rig.rows(NAME).await;
+        assert!(rows == Err(500), "known bug lost_last_entry: {rows:?}");
+    });
+}

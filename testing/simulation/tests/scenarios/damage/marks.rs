@@ -107,3 +107,14 @@ fn an_owner_tells_its_marks_to_new_sponsors_before_it_names_them() {
         rig.fleet.kill(owner);
     });
 }
+
+#[test]
+#[should_panic(expected = "known bug marks_die_with_sponsors")]
+fn it_is_reported_though_the_owner_and_all_its_sponsors_have_died() {
+    tell_of_a_lost_entry(async |rig, _| {
+        rig.kill_all();
+        rig.fleet.replace_all().await;
+        let rows = rig.rows(NAME).await;
+        assert!(rows == Err(500), "known bug marks_die_with_sponsors: {rows:?}");
+    });
+}

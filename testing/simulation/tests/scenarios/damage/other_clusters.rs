@@ -296,3 +296,22 @@ fn meet_the_deleted_head_of_another_cluster(undo: fn(&mut Plan)) {
         });
     }
 }
+
+/// No node can tell this from a head that has gone back.
+#[test]
+#[should_panic(expected = "known bug ruled_out_cannot_be_deleted")]
+fn deleting_repairs_a_sound_head_that_a_foreign_object_rules_out() {
+    let other = tell_from(7, &Objects::new(), async |rig| {
+        rig.append(NAME, 10..11).await;
+        rig.index(NAME).await;
+        rig.objects().into_iter().find(|(key, _)| key.contains("/segments/")).unwrap()
+    });
+    let (key, segment) = other.unwrap();
+    tell_afresh(async |rig| {
+        rig.append(NAME, 0..1).await;
+        rig.replace(&key, Some(segment));
+        rig.restart_node().await;
+        sleep(SWEEPING_TIME).await;
+        assert!(rig.delete(NAME).await == 200, "known bug ruled_out_cannot_be_deleted");
+    });
+}

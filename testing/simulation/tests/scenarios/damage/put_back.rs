@@ -125,3 +125,19 @@ fn a_takeover_waits_for_no_listing_even_just_after_a_full_stop() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug wrong_head")]
+fn a_running_cluster_never_answers_from_a_head_that_was_put_back_with_its_floor() {
+    after(Harm::OldHead, false, async |rig| {
+        assert!(rig.rows(NAME).await == Err(500), "known bug wrong_head");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug missing_head")]
+fn a_running_cluster_never_takes_a_name_that_lost_every_trace_for_unused() {
+    after(Harm::NoTrace, false, async |rig| {
+        assert!(rig.rows(NAME).await != Err(404), "known bug missing_head");
+    });
+}
