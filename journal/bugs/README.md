@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that was known at `2dae3d4`, or found since: how it showed, its cause, its fix, its test and what the fix cost. [Earlier bugs](../bugs.md) have a line each.
-`scripts/list-bugs` writes this list from the first lines of those files. The open ones come first, and then the *limits*, which [the manual](../../docs/known-issues.md) states.
+`scripts/list-bugs` writes this list from the first lines of those files. The open ones come first. [More are open](../bugs-without-tests.md) that have neither a file nor a test.
 
 <!-- bugs -->
 There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refuted.

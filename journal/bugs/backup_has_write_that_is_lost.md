@@ -1,9 +1,10 @@
 # A backup silently held an unacknowledged write that the cluster never showed
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** wrong answer
 - **Found by:** the simulation, and then an independent tester of the known issues
 - **Test:** `a_backup_holds_no_write_that_the_cluster_never_shows_unless_it_says_so` in `testing/simulation/tests/scenarios/backups.rs`
+- **Left:** A backup can hold an unacknowledged write that the cluster never shows. It cannot tell, so it says so and exits with 1.
 
 ## How it showed
 

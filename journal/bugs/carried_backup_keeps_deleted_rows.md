@@ -1,9 +1,9 @@
 # A namespace that backups carry forward keeps its deleted rows there
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** broken promise
 - **Found by:** an independent reader of the documents
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Test:** Expected to fail: `a_purged_row_leaves_the_backups_though_its_namespace_is_left_out` in `testing/simulation/tests/scenarios/backup_purges.rs`
 - **Left:** Deleted rows stay in the backups beyond `--keep` while their namespace is damaged or left out of every backup. Back it up, or erase it there.
 
 ## How it showed

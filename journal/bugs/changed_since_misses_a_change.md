@@ -1,9 +1,10 @@
 # A poll missed a killed restore, a lost note, and what was written while a clock was back
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** wrong answer
 - **Found by:** the author of the change notes, by reading
 - **Test:** `a_restore_that_is_killed_at_its_swap_is_found_by_a_poll` in `testing/simulation/tests/scenarios/following.rs`, and `the_loss_or_rollback_of_a_note_shows_though_its_process_has_gone`, `a_node_tells_a_poll_of_its_last_note_so_that_even_the_loss_of_all_shows` and `no_change_is_dated_before_a_poll_though_the_clock_has_gone_back` in `crates/storage/src/changes/fault_tests.rs`
+- **Left:** A poll can miss a change if the bucket loses all the last notes of a process that has gone, or on a folder if a process restarts while the clock is back.
 
 ## How it showed
 

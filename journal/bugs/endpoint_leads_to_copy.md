@@ -1,9 +1,9 @@
 # A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced`, `no_write_is_acknowledged_on_a_copy_from_before_the_node_started`, `a_pulse_that_is_deleted_or_damaged_is_written_anew`, `one_pulse_that_is_left_brings_the_others_back_with_no_restart`, `a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart`, `no_write_is_acknowledged_in_the_first_second_on_a_copy` in `testing/simulation/tests/scenarios/other_stores.rs`; `an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_cluster_that_comes_back_on_its_own_store_goes_on`, `a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent` in `testing/simulation/tests/scenarios/absences.rs`; `no_write_is_acknowledged_on_a_copy_that_its_puts_reach_after_the_read_of_the_pulse` in `testing/simulation/tests/scenarios/commits.rs`, `no_write_is_acknowledged_on_a_copy_that_has_the_pulse_but_lacks_the_last_entry`; `a_follower_answers_nothing_from_a_copy_that_has_its_latest_pulse` in `testing/simulation/tests/scenarios/damage/followers.rs`
-- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. For a node that was paused, a copy that was made during the pause passes too, as does one that lacks only the pulses, since [no peer is asked](../one-proof.md#the-inquiry). A write that is in flight at the switch can be acknowledged on any copy, since [the pulse is read beside its PUTs](../marks.md#what-is-given-back). A follower on a current copy can answer from old state while it reaches neither the owner nor a sponsor.
+- **Test:** `a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced`, `no_write_is_acknowledged_on_a_copy_from_before_the_node_started`, `a_pulse_that_is_deleted_or_damaged_is_written_anew`, `one_pulse_that_is_left_brings_the_others_back_with_no_restart`, `a_bucket_that_takes_no_pulses_for_hours_is_served_again_with_no_restart`, `no_write_is_acknowledged_in_the_first_second_on_a_copy` in `testing/simulation/tests/scenarios/other_stores.rs`; `an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_cluster_that_comes_back_on_its_own_store_goes_on`, `a_node_that_comes_back_goes_on_if_its_peers_have_all_died_or_fallen_silent` in `testing/simulation/tests/scenarios/absences.rs`; `no_write_is_acknowledged_on_a_copy_that_its_puts_reach_after_the_read_of_the_pulse` in `testing/simulation/tests/scenarios/commits.rs`, `no_write_is_acknowledged_on_a_copy_that_has_the_pulse_but_lacks_the_last_entry`; `a_follower_answers_nothing_from_a_copy_that_has_its_latest_pulse` in `testing/simulation/tests/scenarios/damage/followers.rs`. Expected to fail: `no_write_is_acknowledged_on_a_copy_that_is_exactly_current` in `testing/simulation/tests/scenarios/other_stores.rs`
+- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, the writes that it acknowledges are only in the copy until the roster changes. No request can tell such a copy from the original. One that lacks only the pulses passes too, as does one that was made while the node was paused, [unless a peer tells of its eviction](stale_query_during_inquiry.md). A write that is in flight at the switch can be acknowledged on any copy, since [the pulse is read beside its PUTs](../marks.md#what-is-given-back). A follower on a current copy can answer from old state while it reaches neither the owner nor a sponsor.
 
 ## How it showed
 

@@ -1,8 +1,10 @@
 # A deadly request killed a third node if its witnesses had been evicted
 
-- **Status:** withdrawn
+- **Status:** open
 - **Harm:** crash or hang
-- **Test:** None since [the witnesses were deleted](../deadly-requests.md). Only what one router sees of one call now counts.
+- **Test:** that of the bug whose cause it now shares
+- **Left:** [The witnesses were deleted](../deadly-requests.md), so any resend can now kill a third node.
+- **Same cause as:** [insisting_client_kills](insisting_client_kills.md)
 
 ## How it showed
 

@@ -1,9 +1,10 @@
 # A disabled version of a key is missed if its reads hang, and blocks deletion if they get a 5xx
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** security
 - **Found by:** an independent tester of keys
-- **Test:** `rows_are_not_served_after_a_minute_if_their_reads_hang` and `the_namespace_can_be_deleted_and_its_name_used_again` in `testing/simulation/tests/scenarios/failing_versions.rs`
+- **Test:** `rows_are_not_served_after_a_minute_if_their_reads_hang` and `the_namespace_can_be_deleted_and_its_name_used_again` in `testing/simulation/tests/scenarios/failing_versions.rs`. Expected to fail: `a_node_that_has_just_started_deletes_it_though_the_store_does_not_say_why` in `testing/simulation/tests/scenarios/failing_versions.rs`
+- **Left:** If the store words a revocation as a 5xx, a namespace that is not open cannot be deleted until the store answers.
 
 ## How it showed
 
@@ -16,7 +17,7 @@ The rule for failures of any kind covered only the canary, which was [under anot
 ## Fix
 
 Cached rows are served only under [a lease](../key-leases.md), so reads that hang or fail end in a 503, and nothing needs to be told apart.
-A namespace that is open can be deleted meanwhile. One that is not cannot be opened until the store answers, which the manual states as a limit.
+A namespace that is open can be deleted meanwhile. One that is not cannot be opened until the store answers.
 
 ## The first fix
 

@@ -1,10 +1,10 @@
 # A query across namespaces that could crash a node would crash them all
 
-- **Status:** withdrawn
+- **Status:** open
 - **Harm:** crash or hang
 - **Found by:** a reader of the code
-- **Test:** None since [the witnesses were deleted](../deadly-requests.md). Only what one router sees of one call now counts.
-- **Until then:** All of it.
+- **Test:** Expected to fail: `a_query_across_namespaces_reaches_no_third_node_before_any_has_survived_it` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Left:** All of it. Such a query goes to all of its owners at once.
 
 ## How it showed
 

@@ -1,8 +1,8 @@
 # Without their owner, followers read the bucket and cannot answer every query
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** broken promise
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Test:** Expected to fail: `a_follower_answers_a_keyword_query_though_the_owner_died_amid_a_write_of_text`, `with_sponsors_a_warm_query_reads_no_object_though_the_owner_is_slow` in `testing/simulation/tests/scenarios/followers.rs`
 - **Left:** A warm query on a follower reads the bucket if the owner is slow. If the owner dies amid a write that could change a query's answer, as any write of text does to keyword scores, that query waits for the takeover. And while an owner that it cannot hear goes on writing, a follower may need several round trips to find the end of the log. All three cost only time.
 
 ## How it showed

@@ -1,8 +1,9 @@
 # A gateway's bare 200 passed for a saved write
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost data
 - **Test:** `a_bare_200_with_a_tag_is_not_a_saved_write` in `crates/freshet/tests/cluster/gateway.rs`; `a_reply_is_evidence_only_if_it_names_a_digest_of_the_body` in `crates/bucket/src/digest.rs`
+- **Left:** A proxy's reply that has the store's own form is believed. No fix is possible.
 
 ## How it showed
 

@@ -1,8 +1,9 @@
 # A gateway's 200 passed for an aborted upload, whose parts then stayed for ever
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** broken promise
 - **Test:** `the_note_of_an_upload_stays_if_its_abort_gets_a_forged_reply` in `crates/freshet/tests/cluster/gateway.rs`
+- **Left:** A proxy's refusal that has the store's own form is believed. No fix is possible.
 
 ## How it showed
 

@@ -1,9 +1,10 @@
 # Another program that filled the drive stopped `freshet serve`
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Found by:** a reader of the documents
 - **Test:** `a_drive_that_another_program_has_filled_still_takes_deletions` in `crates/freshet/tests/cluster/serve_command.rs`
+- **Left:** Changes get a 503 if another program takes every byte that is freed, or the last inode.
 
 ## How it showed
 

@@ -1,9 +1,9 @@
 # A harmless request could be given up as deadly when two nodes were lost within five minutes
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Test:** `a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason`, `a_node_that_was_replaced_before_a_call_failed_does_not_stand_in_for_its_first_victim` and `a_router_sends_on_a_request_whose_two_nodes_were_only_paused` in `testing/simulation/tests/scenarios/deadly_requests.rs`. It was ended by [deleting the witnesses](../deadly-requests.md).
-- **Until then:** If two nodes are killed or crash while they have a request, or one does just after another that could have had its first attempt, the request is taken for deadly, and the SDK raises an error. A new call succeeds at once. `a_harmless_resend_outlives_two_owners_that_are_killed_for_another_reason` and `a_node_that_was_replaced_before_a_call_failed_does_not_stand_in_for_its_first_victim` are expected to fail.
+- **Left:** A harmless request is still given up if two nodes are killed within one attempt at it.
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # A client that never stops resending a deadly request keeps killing nodes
 
-- **Status:** withdrawn
+- **Status:** open
 - **Harm:** crash or hang
 - **Found by:** a tester of [another fix](innocent_resend_refused.md)
-- **Test:** None since [the witnesses were deleted](../deadly-requests.md). Only what one router sees of one call now counts.
-- **Until then:** Such a client still kills one or two nodes after each pause, and the pauses grow only to five minutes. `a_client_that_never_stops_resending_kills_no_third_node` is expected to fail.
+- **Test:** Expected to fail: `a_client_that_never_stops_resending_kills_no_third_node` in `testing/simulation/tests/scenarios/deadly_requests.rs`
+- **Left:** Since [the witnesses were deleted](../deadly-requests.md), only what one router sees of one attempt counts. So each resend of a request that can crash a node kills up to two more.
 
 ## How it showed
 

@@ -1,10 +1,11 @@
 # A deadly request can kill a third node if its first resend comes late
 
-- **Status:** withdrawn
+- **Status:** open
 - **Harm:** crash or hang
 - **Found by:** a reader of [another fix](innocent_resend_refused.md), and a tester of records of requests
-- **Test:** None since [the witnesses were deleted](../deadly-requests.md). Only what one router sees of one call now counts.
-- **Until then:** If the first resend reaches a node over 30 s after the first attempt killed one, three nodes die, and not two. An SDK is that late if the dead machine resets no connection, and its timeout is over about 30 s, as the default is. `a_first_resend_that_comes_a_minute_late_kills_no_third_node` is expected to fail.
+- **Test:** that of the bug whose cause it now shares
+- **Left:** [The witnesses were deleted](../deadly-requests.md), so any resend can now kill a third node.
+- **Same cause as:** [insisting_client_kills](insisting_client_kills.md)
 
 ## How it showed
 

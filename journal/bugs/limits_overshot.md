@@ -1,9 +1,9 @@
 # Limits on namespaces can be overshot
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** broken promise
 - **Found by:** a reader of the documents
-- **Test:** `no_limit_that_leaves_clients_half_is_passed` in `crates/ownership/src/registry/places.rs`
+- **Test:** `no_limit_that_leaves_clients_half_is_passed` in `crates/ownership/src/registry/places.rs`. Expected to fail: `writes_that_race_create_no_more_namespaces_than_their_key_may_have` in `crates/freshet/tests/cluster/key_limits.rs`
 - **Left:** Writes that race pass `max_namespaces` and `max_namespace_bytes`, and a `--max-open-namespaces` under 18 can be passed by nine.
 
 ## How it showed

@@ -1,8 +1,9 @@
 # A listing slows with every namespace that was ever deleted, and in the end always fails
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Test:** `a_namespace_is_listed_behind_any_number_that_an_earlier_build_deleted`, `long_pages_miss_no_name_however_many_are_deleted_though_some_live_keys_are_lost`, `a_namespace_is_listed_behind_any_number_of_deleted_ones`, `a_listing_is_held_no_longer_than_any_other_read`, `spans_that_are_listed_side_by_side_miss_no_name_and_repeat_none_whatever_its_shape`, `names_among_very_many_deleted_ones_are_listed_in_short_pages_and_in_time`, `a_listing_that_the_bucket_ignores_is_held_no_longer_than_any_other_read`, `all_of_a_keys_prefixes_share_one_time_limit`, `a_count_is_never_cut_short`, `a_listing_passes_fewer_names_if_an_earlier_build_deleted_them` in `crates/storage/src/list/tests.rs`
+- **Left:** In an upgraded cluster, about a million deleted names in a row fail the list call, until a node has gone through them.
 
 ## How it showed
 

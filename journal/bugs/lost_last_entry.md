@@ -1,8 +1,8 @@
 # The loss of a log's last entries goes unreported if their floor is lost or put back too
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_both_keys_of_an_entry_is_noticed_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `writes_are_not_acknowledged_for_long_while_the_floor_cannot_follow_them`, `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions`, `an_entry_is_not_acknowledged_on_the_floor_of_a_successor_that_missed_it`, `a_successor_reports_a_lost_entry_that_the_floor_came_to_mention_after_its_claim` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_follower_notices_a_run_of_lost_entries`, `even_if_they_were_written_and_lost_just_after_its_last_probe`, `a_follower_notices_the_loss_of_a_successors_first_entries` in `testing/simulation/tests/scenarios/damage/followers.rs`
+- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_both_keys_of_an_entry_is_noticed_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `writes_are_not_acknowledged_for_long_while_the_floor_cannot_follow_them`, `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions`, `an_entry_is_not_acknowledged_on_the_floor_of_a_successor_that_missed_it`, `a_successor_reports_a_lost_entry_that_the_floor_came_to_mention_after_its_claim` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`; `a_follower_notices_a_run_of_lost_entries`, `even_if_they_were_written_and_lost_just_after_its_last_probe`, `a_follower_notices_the_loss_of_a_successors_first_entries` in `testing/simulation/tests/scenarios/damage/followers.rs`. Expected to fail: `the_loss_of_an_entry_together_with_every_object_that_mentions_it_is_noticed` in `testing/simulation/tests/scenarios/damage/log.rs`
 - **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that. If both keys are lost amid a takeover, before the floor has landed, the successor can answer queries without the entry until its own first swap of the floor reports the loss.
 
 ## How it showed

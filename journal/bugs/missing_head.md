@@ -1,8 +1,8 @@
 # A namespace whose head was missing passed for absent, and a sweep deleted its segments
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `a_missing_head_is_damage`, `a_sweep_notices_a_missing_head_whose_floor_is_missing_too` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `a_request_notices_a_missing_head_whose_floor_is_missing_too`, `a_namespace_that_has_lost_its_head_and_its_floor_is_listed_before_anything_names_it`, `the_next_claim_restores_a_lost_or_corrupt_note_of_the_name` and `a_namespace_that_has_lost_everything_outside_its_own_folder_loses_nothing_more` in the first file; `the_guide_gets_back_both_the_old_rows_and_those_written_on_top_of_a_wrong_head` in `testing/simulation/tests/scenarios/damage/recovery.rs`; `after_a_full_stop_the_very_first_request_is_refused`, `a_running_cluster_notices_seconds_after_the_first_request` and `queries_of_absent_names_make_few_listings` in `testing/simulation/tests/scenarios/damage/put_back.rs`
+- **Test:** `a_missing_head_is_damage`, `a_sweep_notices_a_missing_head_whose_floor_is_missing_too` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `a_request_notices_a_missing_head_whose_floor_is_missing_too`, `a_namespace_that_has_lost_its_head_and_its_floor_is_listed_before_anything_names_it`, `the_next_claim_restores_a_lost_or_corrupt_note_of_the_name` and `a_namespace_that_has_lost_everything_outside_its_own_folder_loses_nothing_more` in the first file; `the_guide_gets_back_both_the_old_rows_and_those_written_on_top_of_a_wrong_head` in `testing/simulation/tests/scenarios/damage/recovery.rs`; `after_a_full_stop_the_very_first_request_is_refused`, `a_running_cluster_notices_seconds_after_the_first_request` and `queries_of_absent_names_make_few_listings` in `testing/simulation/tests/scenarios/damage/put_back.rs`. Expected to fail: `a_running_cluster_never_takes_a_name_that_lost_every_trace_for_unused` in `testing/simulation/tests/scenarios/damage/put_back.rs`
 - **Left:** If the bucket loses all three of a namespace's head, its floor and its object under `names/` while the cluster runs, the name passes for unused until the first request's listing has come back, normally in a second or two. After a full stop, that is so only while a listing takes over 5 s. A node lists only 256 absent names a minute for their 404s, and the list call leaves the name out until the loss is noticed. The old segments are kept, and so is what was written meanwhile.
 
 ## How it showed

@@ -1,9 +1,9 @@
 # Cold queries over a link that has narrowed keep a node from reading the roster
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** lost service
-- **Test:** `cold_queries_over_a_link_that_has_narrowed_cost_no_member_and_the_node_is_soon_ready_again` and `a_bucket_that_has_become_slow_is_not_taken_for_a_narrow_link` in `testing/simulation/tests/scenarios/links.rs`
-- **Left:** When a link to the bucket narrows to 2 MB/s under cold queries, the node is not ready for a second or two, until what it had already asked for has passed. At 0.5 MB/s, about a hundred reads at once can still cost a member. Nothing is lost.
+- **Test:** `a_node_with_sponsors_stays_ready_while_cold_queries_fill_a_link_that_has_narrowed`, `cold_queries_over_a_link_that_has_narrowed_cost_no_member_and_the_node_is_soon_ready_again` and `a_bucket_that_has_become_slow_is_not_taken_for_a_narrow_link` in `testing/simulation/tests/scenarios/links.rs`. Expected to fail: `a_node_stays_a_member_and_ready_through_a_burst_that_takes_its_link_over_ten_seconds` in `testing/simulation/tests/scenarios/links.rs`
+- **Left:** When a link to the bucket narrows to 2 MB/s under cold queries, a node with no sponsors is not ready for a second or two, until what it had already asked for has passed. At 0.5 MB/s, about a hundred reads at once keep it unready for longer, and may still cost a member. Nothing is lost.
 
 ## How it showed
 
@@ -29,6 +29,9 @@ With the cutting off disabled, the new test fails: the node is unready to the en
 The real node's case was run again on a debug build. It was not ready for about a second at the start and ready from then on, and it answered every query to a cached namespace. Nearly all of the 60 cold queries a second got a 429.
 
 ## What is left
+
+A node with sponsors now stays ready at 2 MB/s, since [they vouch for it without the bucket](../outages.md). At 0.5 MB/s the test has lost no member since
+[evictions wait for a sound path](../partial-outages.md). That is one seed with two processes, so it is not called fixed. The node stays unready, and answers nothing, for all 30 s of that flood.
 
 Bytes that are already in the network cannot be called back, and a node whose lease has run out must not say that it is ready (L19). Avoiding that would take a limit of about 16 reads on every link,
 however fast. The simulated link never drops a packet, so there a burst can also keep it busy for longer than all the allowances.

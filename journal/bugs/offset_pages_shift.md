@@ -1,9 +1,10 @@
 # `ANN` pages by `offset` can repeat or skip a row with no write
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** wrong answer
 - **Found by:** a tester of known issues, twice
 - **Test:** `later_pages_fit_a_first_that_had_no_offset_whichever_nodes_answer` in `crates/freshet/tests/cluster/pages.rs`, and `a_page_with_a_limit_for_each_group_is_the_same_however_the_segments_are_divided` and `a_page_is_the_same_once_its_rows_are_indexed` in `crates/search/tests/search/divided.rs`
+- **Left:** If a first `ANN` page had no `offset`, the second can repeat a row [once the node has forgotten the first](../first-pages.md#what-is-left).
 
 ## How it showed
 

@@ -1,8 +1,8 @@
 # A frozen node answers from old state if the roster and its floor are both put back
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen`, `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it`, `a_node_that_slept_through_a_rollback_refuses_if_the_rosters_floor_is_gone_too`, `a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it`, `a_node_that_knows_that_it_slept_refuses_even_if_the_floor_goes_back_too`, `a_node_whose_reads_were_held_up_refuses_even_if_the_floor_goes_back_too`, `a_floor_that_keeps_vanishing_raises_no_false_alarm_while_nodes_restart_in_turn`, `a_node_whose_clock_stood_still_refuses_if_the_floor_is_lost_damaged_or_older_still`, `a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head`, `nobody_builds_on_a_roster_that_is_older_than_its_floor`, `a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced` in `testing/simulation/tests/scenarios/old_rosters.rs`; `verify_reports_a_roster_from_before_an_adoption_and_none_that_was_just_adopted`, `no_process_joins_a_roster_that_is_older_than_its_floor`, `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
+- **Test:** `a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen`, `a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it`, `a_node_that_slept_through_a_rollback_refuses_if_the_rosters_floor_is_gone_too`, `a_node_that_slept_through_an_adoption_trusts_no_roster_from_before_it`, `a_node_that_knows_that_it_slept_refuses_even_if_the_floor_goes_back_too`, `a_node_whose_reads_were_held_up_refuses_even_if_the_floor_goes_back_too`, `a_floor_that_keeps_vanishing_raises_no_false_alarm_while_nodes_restart_in_turn`, `a_node_whose_clock_stood_still_refuses_if_the_floor_is_lost_damaged_or_older_still`, `a_sound_owner_replaces_a_lost_floor_and_then_stops_reading_its_head`, `nobody_builds_on_a_roster_that_is_older_than_its_floor`, `a_rosters_floor_that_is_damaged_fails_nothing_and_is_replaced` in `testing/simulation/tests/scenarios/old_rosters.rs`; `verify_reports_a_roster_from_before_an_adoption_and_none_that_was_just_adopted`, `no_process_joins_a_roster_that_is_older_than_its_floor`, `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`. Expected to fail: `a_node_whose_clock_stood_still_refuses_if_the_floor_is_put_back_exactly_as_it_knew_it` in `testing/simulation/tests/scenarios/old_rosters.rs`
 - **Left:** If a node is frozen together with its clock and is evicted, and then both the roster and its floor are put back exactly as it last read them, it can answer from old state, until a peer tells it of a newer roster. So can a node that is evicted, replaced and put back in that way between two of its reads of the roster that were sent, and answered, under 0.8 s apart.
 
 ## How it showed

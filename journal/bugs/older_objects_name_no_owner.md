@@ -1,9 +1,9 @@
 # A log entry or receipts that an earlier build wrote are believed in another namespace
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** wrong answer
 - **Workaround:** Let indexing finish before you upgrade.
-- **Test:** `an_older_builds_entry_that_has_been_read_once_is_never_taken_from_another_namespace`, `an_older_builds_receipts_in_another_namespace_are_damage` in `crates/freshet/tests/cluster/older_bucket.rs`
+- **Test:** `an_older_builds_entry_that_has_been_read_once_is_never_taken_from_another_namespace`, `an_older_builds_receipts_in_another_namespace_are_damage` in `crates/freshet/tests/cluster/older_bucket.rs`. Expected to fail: `an_older_builds_entry_in_another_namespace_is_damage` in `crates/freshet/tests/cluster/older_bucket.rs`
 - **Left:** Log entries that builds up to `2dae3d4` wrote do not say whose they are. If the bucket puts one in the place of another before a newer build has first opened the namespace, it is believed. To have no such entries, let indexing finish before the upgrade.
 
 ## How it showed

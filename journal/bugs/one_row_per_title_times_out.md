@@ -1,9 +1,10 @@
 # A limit for each value of a text timed out
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Found by:** an independent tester of search
 - **Test:** `a_limit_on_groups_does_not_try_each_full_group_on_each_row` in `crates/search/tests/search/memory.rs`
+- **Left:** A cached search that computes for 12 s in one stage is always cut off.
 
 ## How it showed
 

@@ -1,9 +1,9 @@
 # Pins that move to one node pass a key's limit
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** broken promise
 - **Workaround:** Unpin some.
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Test:** Expected to fail: `pins_that_move_to_one_node_keep_to_the_limit` in `crates/freshet/tests/cluster/key_limits.rs`
 - **Left:** A key may pin 256 replicas for each node that owns its namespaces, but that is checked only when it pins, against the namespaces that are open there. Namespaces that later move to one node keep all their pins.
 
 ## How it showed

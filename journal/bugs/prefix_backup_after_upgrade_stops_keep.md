@@ -1,9 +1,10 @@
 # If the first backup after an upgrade leaves a namespace out, deleting that can stop its backups
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** broken promise
 - **Found by:** an independent tester of the fixes to backups and purges
 - **Test:** `an_archive_of_f7ab0146_is_restored_and_erased_from_but_not_added_to` in `crates/freshet/tests/cluster/backup_safety.rs`, and `deletions_and_restores_between_backups_of_some_tenants_stop_none` in `crates/freshet/tests/cluster/backup_succession.rs`
+- **Left:** A namespace that has been idle since before `format-7` can still stop its backups once it is deleted.
 
 ## How it showed
 
@@ -19,7 +20,7 @@ An archive whose newest backup has lines of such a build is no longer added to. 
 It can still be restored, verified and erased from. No release wrote one.
 
 The plan was to delete `is_original` with that. But 78f40ed8 also writes a line without an origin, for a head that no build with `format-7` has claimed, and its archives must still be added to.
-So the rule stays for those lines, and the manual states it as a limit. It needs a namespace that has been idle since an unreleased build. Using the head's generation and the bucket's address instead was rejected:
+So the rule stays for those lines. It needs a namespace that has been idle since an unreleased build. Using the head's generation and the bucket's address instead was rejected:
 a cluster that is made anew at the same address could then remove the only backup.
 
 ## What failed

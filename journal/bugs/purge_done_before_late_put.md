@@ -1,9 +1,9 @@
 # A PUT that timed out can land after a purge is done
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** broken promise
 - **Found by:** an independent tester of the promises
-- **Test:** `no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge`, `nothing_that_a_killed_process_had_sent_lands_after_a_purge_is_done` in `testing/simulation/tests/scenarios/erasure.rs`
+- **Test:** `no_put_that_timed_out_brings_a_row_back_into_the_bucket_after_its_purge`, `nothing_that_a_killed_process_had_sent_lands_after_a_purge_is_done` in `testing/simulation/tests/scenarios/erasure.rs`. Expected to fail: `no_segment_that_lands_late_brings_a_row_back_into_the_bucket_after_its_purge` in `testing/simulation/tests/scenarios/erasure.rs`
 - **Left:** A late PUT of a segment or of receipts, or of an earlier owner's log entry, can still bring purged rows back into the bucket until a sweep finds it. It must be over 40 s late, as from a paused process, or be from one that is lost over 40 s into a purge that changes owner. No query sees it.
 
 ## How it showed

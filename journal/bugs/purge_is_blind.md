@@ -1,9 +1,10 @@
 # A purge is said to be done beside copies that Freshet cannot see
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** security
 - **Found by:** an independent reader of the documents
 - **Test:** `no_restart_lets_an_erasure_be_certified_once_old_versions_have_been_seen`, `no_erasure_is_certified_beside_versions_that_no_purge_has_met`, `no_erasure_is_certified_beside_versions_that_were_kept_while_nobody_wrote`, `no_erasure_is_certified_beside_versions_that_google_has_not_named` and `azure_keeps_versions_once_it_says_that_a_deletion_was_not_permanent` in `crates/freshet/tests/cluster/other_stores.rs`
+- **Left:** A purge is called done beside a stopped node's disk, versioning that no node saw, or a wrong `--soft-delete-is-off`. `freshet erase` finds no plain copy, no earlier past of a reused name, and no branch of a lost branch.
 
 ## How it showed
 

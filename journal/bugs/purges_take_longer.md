@@ -1,10 +1,10 @@
 # The deadline for purging was lengthened, and gained exceptions
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** broken promise
 - **Workaround:** Ask for the purge, and wait until it is done.
 - **Found by:** a developer, by comparing the promises with their history (`21296334`)
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Test:** Expected to fail: `no_key_brings_a_deleted_id_out_of_the_bucket_after_the_deadline` in `testing/simulation/tests/scenarios/keys.rs`; `the_deadline_holds_however_many_namespaces_a_lost_node_leaves` in `testing/simulation/tests/scenarios/purging.rs`
 - **Left:** Deleted rows were once promised to leave the bucket within about an hour. That now takes `--purge-within 1h`, since the default is a day. Any deadline is missed if the rewriting, or the visits to a lost node's namespaces, take too long. And a keyed write's answer keeps its ids, encrypted, for the five minutes of its resends, even if the deadline is shorter.
 
 ## How it showed

@@ -1,9 +1,9 @@
 # After a failure, an older SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** broken promise
 - **Workaround:** Upgrade the SDK, or send an `Idempotency-Key`.
-- **Test:** `a_repeat_is_applied_though_its_first_attempt_never_arrived`, `test_rows_can_be_put_and_deleted_in_turn_after_a_lost_reply`, `test_rows_can_be_put_and_deleted_in_turn_under_a_rate_limit`
+- **Test:** `a_repeat_is_applied_though_its_first_attempt_never_arrived`, `test_rows_can_be_put_and_deleted_in_turn_after_a_lost_reply`, `test_rows_can_be_put_and_deleted_in_turn_under_a_rate_limit`. Expected to fail: `a_new_write_of_the_same_bytes_is_applied_though_both_attempts_at_the_last_were_answered` in `testing/simulation/tests/scenarios/given_up.rs`
 - **Left:** Only an SDK that does not send `Prefer: respond-async`, such as 1.21, still meets it: its new call of the same bytes cannot be told from a resend. `an_older_sdks_repeat_that_could_be_a_late_resend_is_told_unknown_and_changes_nothing` shows the refusal, and [a section below](#why-counts-alone-cannot-do-it) that no server can avoid it.
 
 ## How it showed

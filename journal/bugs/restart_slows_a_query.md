@@ -1,14 +1,17 @@
 # With sponsors, a query now and then takes over 90 ms in a rolling restart
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** broken promise
 - **Found by:** a scenario under `FRESHET_SPONSORS=3`
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Test:** none, since it shows only by chance
 - **Left:** All of it.
 
 ## How it showed
 
 With 5 s between restarts, one seed of 40 had such a query. With 1 s, one of 8 had, and none of 8 under a lease.
+
+Its old expected failure, of 60 restarts under each of 8 seeds, still showed it on three builds, after 6, 31 and 45 s of running. A shift of the schedule could
+make that pass, so it was not kept. A story that stages the cause is needed.
 
 ## Cause
 

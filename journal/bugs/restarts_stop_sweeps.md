@@ -1,9 +1,9 @@
 # Nothing is collected while no node lasts for a grace period
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** broken promise
 - **Found by:** a developer, by reading
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Test:** Expected to fail: `a_deleted_namespace_leaves_the_bucket_though_no_node_lasts_for_a_grace_period` in `testing/simulation/tests/scenarios/erasure.rs`
 - **Left:** Deleted rows outlast their deadline while every node restarts within about twice `--grace`. The time counts from the last such restart, and no purge is said to be done meanwhile.
 
 ## How it showed

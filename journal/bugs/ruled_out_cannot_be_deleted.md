@@ -1,8 +1,8 @@
 # A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** broken promise
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Test:** Expected to fail: `deleting_repairs_a_sound_head_that_a_foreign_object_rules_out` in `testing/simulation/tests/scenarios/damage/other_clusters.rs`
 - **Left:** If another cluster's segment or entry lands in a namespace's folder and looks like a later history, the head is taken for an old one. A deletion then gets a 500 like every other request. It cannot be allowed, since the true head might be read-only. The guide's manual repair mends it, and nothing is lost.
 
 ## How it showed

@@ -1,8 +1,9 @@
 # A token's scores told how many hidden rows have a word
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** security
 - **Test:** `a_tokens_scores_count_only_the_words_of_its_own_rows` in `crates/freshet/tests/cluster/tokens.rs`
+- **Left:** A token's holder can time its queries, and learn the names of attributes and of namespaces under its prefix.
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # An old SDK cannot delete one name twice in five minutes without a key
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Workaround:** Upgrade the SDK, or send a key.
-- **Test:** `an_older_sdk_that_keeps_cookies_can_delete_a_name_again_and_no_copy_of_its_request_does`, `test_without_keys_a_name_can_be_used_and_deleted_twice` in `tests/clients/resends/test_copied_deletions.py`; `test_a_loader_can_clear_and_fill_a_namespace_again_and_again` in `tests/clients/resends/test_repeats.py`
-- **Left:** With an SDK that does not send `Prefer: respond-async`, such as 1.21, the second deletion of a name in five minutes raises an error and deletes nothing. It works with an `Idempotency-Key`. `test_an_old_sdks_second_deletion_of_a_name_is_told_unknown_and_deletes_nothing` shows that.
+- **Test:** `an_older_sdk_that_keeps_cookies_can_delete_a_name_again_and_no_copy_of_its_request_does`, `test_without_keys_a_name_can_be_used_and_deleted_twice` in `tests/clients/resends/test_copied_deletions.py`; `test_a_loader_can_clear_and_fill_a_namespace_again_and_again` in `tests/clients/resends/test_repeats.py`. Expected to fail: `test_an_old_sdk_can_use_and_delete_a_name_twice` in `tests/clients/resends/test_copied_deletions.py`
+- **Left:** With an SDK that does not send `Prefer: respond-async`, such as 1.21, the second deletion of a name in five minutes raises an error and deletes nothing, unless the client has kept a cookie from an earlier change. It works with an `Idempotency-Key`.
 
 ## How it showed
 

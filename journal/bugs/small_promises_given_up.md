@@ -1,9 +1,9 @@
 # Three small promises no longer hold to the letter, as the cost of worse bugs' fixes
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** broken promise
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
-- **Left:** An idle namespace costs a few reads a day, a deleted one leaves a small floor and another tiny object beside its empty head, and in an upgraded cluster a request to an unused name lists the bucket. The first query to each open namespace after a pause or an outage reads its head.
+- **Test:** Expected to fail: `a_namespace_that_has_been_idle_for_hours_takes_no_request`, `a_deleted_namespace_leaves_no_floor` in `testing/simulation/tests/scenarios/given_up.rs`
+- **Left:** An idle namespace costs a few reads a day, a deleted one leaves a small floor and another tiny object beside its empty head, and in an upgraded cluster a request to an unused name lists the bucket. The first query to each open namespace after a pause reads its head. After an outage that is so only without sponsors, as `the_end_of_an_outage_has_no_head_read` shows.
 
 ## How it showed
 

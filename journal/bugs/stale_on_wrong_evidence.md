@@ -1,9 +1,10 @@
 # With `--presume-dead-after`, one suspended machine served deleted rows
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** wrong answer
 - **Found by:** an independent tester of the known bugs
 - **Test:** `while_death_is_presumed_a_quorum_on_the_nodes_own_machine_proves_nothing` in `crates/cluster/src/freshness/tests.rs`
+- **Left:** A node answers from old state if the evidence of its end was wrong: after a mistaken `freshet fence`, or under `--presume-dead-after` if it is frozen together with two sponsors and their clocks. Under `--exclusive-name`, a lone node needs only its own clock to stop.
 
 ## How it showed
 

@@ -1,9 +1,10 @@
 # Sorting a million values went on after its client had hung up
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** broken promise
 - **Found by:** a reader of the documents
 - **Test:** `the_sorting_of_a_long_operand_can_be_stopped` in `crates/model/src/operator.rs`
+- **Left:** Freeing a gigabyte holds a thread, and so does a load's commit while it compares the ids of its segments.
 
 ## How it showed
 

@@ -1,9 +1,9 @@
 # An orderly stop fails requests if the other nodes are full
 
-- **Status:** limit
+- **Status:** open
 - **Harm:** broken promise
 - **Workaround:** Keep one node's capacity spare.
-- **Test:** none now. Its expected failure was [retired](../retired-tests/tenants.md) when the manual came to state it as a limit
+- **Test:** Expected to fail: `an_orderly_stop_fails_no_write_though_the_other_node_is_full` in `testing/simulation/tests/scenarios/given_up.rs`
 - **Left:** When a node stops in good order and the others have no capacity to spare, requests that it would have served get a 429. Nothing is lost.
 
 ## How it showed

@@ -1,9 +1,10 @@
 # Under a fast churn of names, deleted rows outlasted their deadline, and markers and receipts piled up
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** broken promise
 - **Found by:** [the soak](../soak.md), with a fast churn
 - **Test:** `the_rows_of_a_fast_churn_of_names_leave_the_bucket_by_their_deadline`, `a_name_that_has_only_receipts_left_is_not_opened_until_they_expire` and `the_receipts_of_a_released_name_go_on_time_though_no_node_lasts_for_their_window` in `testing/simulation/tests/scenarios/many_names.rs`
+- **Left:** Beyond about 40 deleted namespaces a second, garbage stays past its deadline.
 
 ## How it showed
 

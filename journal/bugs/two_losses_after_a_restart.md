@@ -1,9 +1,9 @@
 # Two losses just after the survivor has rejoined across a split need an operator
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** lost service
 - **Found by:** an independent tester of the core
-- **Test:** `a_node_that_is_down_to_one_sponsor_takes_a_second_at_once` in `crates/cluster/src/freshness/tests.rs`; `one_of_three_processes_outlives_the_others_just_after_a_pause` in `testing/simulation/tests/scenarios/fencing.rs`
+- **Test:** `a_node_that_is_down_to_one_sponsor_takes_a_second_at_once` in `crates/cluster/src/freshness/tests.rs`; `one_of_three_processes_outlives_the_others_just_after_a_pause` in `testing/simulation/tests/scenarios/fencing.rs`. Expected to fail: `a_process_that_has_rejoined_across_a_split_is_taken_as_a_second_sponsor_at_once` in `crates/cluster/src/freshness/tests.rs`
 - **Left:** They do for up to 12 s after the survivor rejoined while a member did not answer it, or after two memberships in a row of under 15 s.
 
 ## How it showed

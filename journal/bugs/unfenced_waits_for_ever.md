@@ -1,24 +1,19 @@
-# The 503 that asks for `freshet fence` took 10 to 25 s
+# A node that vanishes with two of its sponsors stops writes until an operator fences it
 
-- **Status:** fixed
-- **Harm:** lost service
-- **Found by:** a reader of the known issues
-- **Test:** `a_write_that_waits_only_for_an_operator_is_refused_at_once` in `testing/simulation/tests/scenarios/fencing.rs`
+- **Status:** open
+- **Harm:** crash or hang
+- **Found by:** the author of [the one proof of freshness](../one-proof.md)
+- **Test:** Expected to fail: `a_cluster_whose_machines_are_all_replaced_takes_writes_again_by_itself` in `testing/simulation/tests/scenarios/fencing.rs`
+- **Left:** All of it. Run `freshet fence`, or see [`--presume-dead-after`](../../docs/operating/failures.md).
 
 ## How it showed
 
-A node was lost with two of its sponsors, and nothing showed that it had ended. Every write to its namespaces was held for 25 s before it got its 503, and a query that was in doubt for 10 s.
+A default cluster whose machines are all replaced, or reboot with no `--cache-dir`, takes no writes to its namespaces. Nor does `freshet serve` on a bucket if its `--data` is lost.
 
 ## Cause
 
-The router holds a request through every passing failure, and took this for one.
+The old processes might be frozen, and could still vouch for each other. Nothing is left that shows their end.
 
 ## Fix
 
-From 15 s after the eviction, the failure is a lasting one, which the router passes on at once. Until then, evidence may still come, so requests are held as before. They always are under `--presume-dead-after`.
-
-That such a node's namespaces [wait for an operator](../../docs/operating/failures.md#what-recovers-by-itself) is by design. If it is only frozen with its sponsors, it would answer without its successor's writes.
-
-## Cost
-
-After those 15 s, a client must itself resend until the node is fenced or returns.
+None was tried. Any timer would trade this for [a stale answer](stale_on_wrong_evidence.md), so a fix needs evidence from outside, such as the platform's word that a machine is gone.

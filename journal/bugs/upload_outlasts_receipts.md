@@ -1,8 +1,8 @@
 # One call of the asynchronous Python SDK can outlast its receipt, and undo a later write
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `a_resend_undoes_nothing_however_long_its_call_was_stuck` in `testing/simulation/tests/scenarios/resends.rs`; `a_resend_is_recognised_an_hour_after_its_namespace_was_released`, `a_resend_is_recognised_an_hour_later_by_another_node` in `testing/simulation/tests/scenarios/repeats.rs`; `a_late_resend_undoes_nothing_in_a_later_life_of_its_name_whoever_owns_that`, `a_key_gets_its_first_answer_for_a_day_whatever_its_count`, `new_keys_make_no_reads_of_what_their_owner_has_stored`, `a_digest_lasts_for_a_day_and_is_then_collected_unprompted` in `testing/simulation/tests/scenarios/digests.rs`
+- **Test:** `a_resend_undoes_nothing_however_long_its_call_was_stuck` in `testing/simulation/tests/scenarios/resends.rs`; `a_resend_is_recognised_an_hour_after_its_namespace_was_released`, `a_resend_is_recognised_an_hour_later_by_another_node` in `testing/simulation/tests/scenarios/repeats.rs`; `a_late_resend_undoes_nothing_in_a_later_life_of_its_name_whoever_owns_that`, `a_key_gets_its_first_answer_for_a_day_whatever_its_count`, `new_keys_make_no_reads_of_what_their_owner_has_stored`, `a_digest_lasts_for_a_day_and_is_then_collected_unprompted` in `testing/simulation/tests/scenarios/digests.rs`. Expected to fail: `a_resend_is_recognised_two_days_later` in `testing/simulation/tests/scenarios/digests.rs`
 - **Left:** A current SDK's call with no key is safe from this, since [its token](../one-rule-for-resends.md) expires before its receipt. But `AsyncTurbopuffer` puts no time limit on an upload. If a large write's reply is lost, and the network then stalls its resend for over a day, the next resend with a key, or from an older SDK, is applied again. Limit the whole call, as with `asyncio.timeout(240)`.
 
 ## How it showed

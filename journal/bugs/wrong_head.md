@@ -1,8 +1,8 @@
 # An older head, or another namespace's, was served as current, and a sweep deleted the newer segments
 
-- **Status:** limit
+- **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `an_older_head_whose_floor_is_lost_is_damage`, `an_older_head_whose_floor_is_lost_is_shown_up_by_a_later_owners_log` and `verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected` in the first file; `the_guide_gets_back_both_the_old_rows_and_those_written_on_top_of_a_wrong_head` in `testing/simulation/tests/scenarios/damage/recovery.rs`; `after_a_full_stop_the_very_first_request_is_refused`, `a_running_cluster_notices_seconds_after_the_first_request` and `no_follower_stands_in_for_the_owner_of_a_head_that_was_put_back` in `testing/simulation/tests/scenarios/damage/put_back.rs`
+- **Test:** `an_older_head_is_damage`, `another_namespaces_head_is_damage`, `a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`; `an_older_head_whose_floor_is_lost_is_damage`, `an_older_head_whose_floor_is_lost_is_shown_up_by_a_later_owners_log` and `verify_and_a_sweep_notice_an_older_head_beside_its_own_floor_and_nothing_newer_is_collected` in the first file; `the_guide_gets_back_both_the_old_rows_and_those_written_on_top_of_a_wrong_head` in `testing/simulation/tests/scenarios/damage/recovery.rs`; `after_a_full_stop_the_very_first_request_is_refused`, `a_running_cluster_notices_seconds_after_the_first_request` and `no_follower_stands_in_for_the_owner_of_a_head_that_was_put_back` in `testing/simulation/tests/scenarios/damage/put_back.rs`. Expected to fail: `a_running_cluster_never_answers_from_a_head_that_was_put_back_with_its_floor` in `testing/simulation/tests/scenarios/damage/put_back.rs`
 - **Left:** A head that is put back with its floor while the cluster runs is believed until the next claim's listing has come back, normally in a second or two. After a full stop, that is so only while a listing takes over 5 s. It then gives errors. The newer segments are kept, and so is what was written meanwhile. If no newer object is left, nothing can notice.
 
 ## How it showed

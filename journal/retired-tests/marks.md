@@ -30,6 +30,8 @@ The other case that decision 4 gives back had no test, since `the_loss_of_both_k
 
 ## Expected failures that became limits (decisions 5 and 9)
 
+These bugs are [open](../bugs/README.md) again, each with an expected failure.
+
 Each needs an endpoint that is switched to a copy which no request can tell from the original. None of them passed.
 
 | Test | Limit |

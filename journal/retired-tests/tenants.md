@@ -12,7 +12,9 @@
 | `a_deleted_entrys_prefix_passes_to_another_tenant_only_on_purpose_even_after_a_restart` | The same. It no longer has the departed tenant's key, nor the 403 from before the restart | The note is planted under running nodes. `a_reused_name_and_prefix_reach_no_rows_and_a_handover_reaches_them_all` deletes an entry with no restart |
 | The unit tests of the longest name in `layout.rs`, `floor.rs` and `part.rs` | They have a tenant's full name | It is longer |
 
-# Expected failures of what is now a limit
+# Expected failures of what was called a limit
+
+That status is gone. These bugs are [open](../bugs/README.md) again, and the file of each names the tests that came back. The rest of this section is as it was written.
 
 Each of these asserted something that the product does not promise, and was expected to fail. The manual now states each kind once, under [the limitations](../../docs/known-issues.md) or [the assumptions](../../docs/guarantees.md#when-an-assumption-is-broken).
 Four also checked something that holds. Those keep that part, under a new name.
