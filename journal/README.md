@@ -15,6 +15,7 @@ The testers and reviewers that these pages mention were language models.
 - [The headline's slowest queries and writes](tail-latency.md)
 - [The headline's last tenth: cold caches](cold-caches.md)
 - [Every bug since `2dae3d4`](bugs/README.md), and [earlier bugs found by the checks](bugs.md)
+- [Open bugs that have no test](bugs-without-tests.md)
 - [The cases that first showed the bugs, run together](first-cases.md)
 - [Tests that were changed](changed-tests.md), [those that went with the lease and the inquiry](retired-tests/proof.md), and [with the refusals in an outage](retired-tests/outage.md)
 - [A second reading of every test that changed since `78f40ed8`](retired-tests/README.md)

@@ -14,7 +14,6 @@ A link leads to a bug's own file, which tells what has been fixed of it. [The ot
 
 ## Wrong answers
 
-- [times_are_cut](bugs/times_are_cut.md): An attribute that was declared before `format-9` goes on cutting times to milliseconds, so "write if newer" can skip a version that is under 1 ms newer.
 - [offset_pages_shift](bugs/offset_pages_shift.md): If a first `ANN` page had no `offset`, the second can repeat a row [once the node has forgotten the first](first-pages.md#what-is-left).
 - [changed_since_misses_a_change](bugs/changed_since_misses_a_change.md): A poll can miss a change if the bucket loses all the last notes of a process that has gone, or on a folder if a process restarts while the clock is back.
 - [stale_on_wrong_evidence](bugs/stale_on_wrong_evidence.md): A node answers from old state if the evidence of its end was wrong: after a mistaken `freshet fence`, or under `--presume-dead-after` if it is frozen together with two sponsors and their clocks. Under `--exclusive-name`, a lone node needs only its own clock to stop.

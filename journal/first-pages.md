@@ -38,6 +38,7 @@ Run side by side four times, the node took 662 µs of CPU a query before and 668
 In these cases the second page is the true ranking's, so the old repeat can show, in the same 2 of 500 walks:
 - The node has stopped, or the namespace has left it, between the pages.
 - Over 65,000 other searches of ten rows for each search thread came between them. That is about 20 s on a saturated node, and 18 minutes at 60 a second.
+- The rows before the page [do not fit in memory](bugs/later_page_gets_413.md).
 - The namespace is spread or the query is of several, and a write came between them.
 - Two clients walk the same query at once, and only one began with `offset`.
 - The first page had `cluster_share`, whose rows may lie anywhere in the true ranking.

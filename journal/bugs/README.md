@@ -4,45 +4,82 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first. [More are open](../bugs-without-tests.md) that have neither a file nor a test.
 
 <!-- bugs -->
-There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refuted.
+There are 871: 34 open, 38 partly fixed, 794 fixed, 5 withdrawn, 0 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
+| [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | partly fixed | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
+| [forged_200](forged_200.md) | partly fixed | lost data | A gateway's bare 200 passed for a saved write |
+| [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
+| [marks_die_with_sponsors](marks_die_with_sponsors.md) | open | lost data | An entry's loss goes unreported if its owner and sponsors die in the second after it |
+| [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
 | [transport_copies_deletion](transport_copies_deletion.md) | partly fixed | lost data | A deletion that is copied below the synchronous SDK can take effect twice |
+| [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
+| [backup_has_write_that_is_lost](backup_has_write_that_is_lost.md) | partly fixed | wrong answer | A backup silently held an unacknowledged write that the cluster never showed |
+| [changed_since_misses_a_change](changed_since_misses_a_change.md) | partly fixed | wrong answer | A poll missed a killed restore, a lost note, and what was written while a clock was back |
 | [embedded_pages_shift](embedded_pages_shift.md) | partly fixed | wrong answer | Pages of a search by text could overlap or leave a gap |
 | [late_first_attempt_of_older_sdk](late_first_attempt_of_older_sdk.md) | open | wrong answer | An older SDK's first attempt is applied again if it arrives over five minutes late |
+| [offset_pages_shift](offset_pages_shift.md) | partly fixed | wrong answer | `ANN` pages by `offset` can repeat or skip a row with no write |
+| [old_roster](old_roster.md) | partly fixed | wrong answer | A frozen node answers from old state if the roster and its floor are both put back |
+| [older_objects_name_no_owner](older_objects_name_no_owner.md) | partly fixed | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
 | [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
+| [refusal_hides_success](refusal_hides_success.md) | open | wrong answer | Under a revoked key, the resend of an applied write gets a 424 |
+| [small_misreadings](small_misreadings.md) | open | wrong answer | A few rare values are read inconsistently |
+| [stale_on_wrong_evidence](stale_on_wrong_evidence.md) | partly fixed | wrong answer | With `--presume-dead-after`, one suspended machine served deleted rows |
 | [stale_query_during_inquiry](stale_query_during_inquiry.md) | partly fixed | wrong answer | A node that wakes on a copy of the bucket answers stale queries |
+| [times_are_cut](times_are_cut.md) | partly fixed | wrong answer | Times were cut in filters, so a delete took a row outside its bound |
+| [upload_outlasts_receipts](upload_outlasts_receipts.md) | partly fixed | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
+| [failing_key_version_is_missed](failing_key_version_is_missed.md) | partly fixed | security | A disabled version of a key is missed if its reads hang, and blocks deletion if they get a 5xx |
+| [frozen_clock_stretches_key_lease](frozen_clock_stretches_key_lease.md) | open | security | A lone process that was frozen with its clock serves rows under a revoked key |
+| [private_server_leaves_its_rows](private_server_leaves_its_rows.md) | open | security | The wheel's server leaves its rows behind if its Python is killed |
+| [purge_is_blind](purge_is_blind.md) | partly fixed | security | A purge is said to be done beside copies that Freshet cannot see |
+| [scores_tell_of_hidden_words](scores_tell_of_hidden_words.md) | partly fixed | security | A token's scores told how many hidden rows have a word |
+| [deadly_namespace](deadly_namespace.md) | open | crash or hang | A namespace that kills whoever opens it goes on killing for five minutes |
+| [evicted_witnesses_forget](evicted_witnesses_forget.md) | open | crash or hang | A deadly request killed a third node if its witnesses had been evicted |
+| [fanout_kills_all](fanout_kills_all.md) | open | crash or hang | A query across namespaces that could crash a node would crash them all |
+| [insisting_client_kills](insisting_client_kills.md) | open | crash or hang | A client that never stops resending a deadly request keeps killing nodes |
+| [late_resend_kills_third](late_resend_kills_third.md) | open | crash or hang | A deadly request can kill a third node if its first resend comes late |
+| [small_write_cleared_early](small_write_cleared_early.md) | open | crash or hang | A small write was cleared of suspicion before it was sent, and its resends killed five nodes |
+| [third_node_after_an_excuse](third_node_after_an_excuse.md) | open | crash or hang | Two fixes excused a death that a request had caused, and it killed a third node |
+| [unfenced_waits_for_ever](unfenced_waits_for_ever.md) | open | crash or hang | A node that vanishes with two of its sponsors stops writes until an operator fences it |
+| [full_drive_stops_serve](full_drive_stops_serve.md) | partly fixed | lost service | Another program that filled the drive stopped `freshet serve` |
 | [hot_set_is_relieved_late](hot_set_is_relieved_late.md) | partly fixed | lost service | When the hot set moves, queries are refused for over three seconds |
+| [innocent_resend_refused](innocent_resend_refused.md) | partly fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [killed_openers_prolong_pause](killed_openers_prolong_pause.md) | open | lost service | Killing only the nodes that are opening a namespace suspends it for over a minute |
+| [listing_takes_too_long](listing_takes_too_long.md) | partly fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
+| [load_dies_with_its_owner](load_dies_with_its_owner.md) | open | lost service | A bulk load begins again at each change of owner |
+| [narrow_link_ends_lease](narrow_link_ends_lease.md) | partly fixed | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
+| [new_keys_refused_after_damage](new_keys_refused_after_damage.md) | open | lost service | For a day after a damaged namespace is deleted, its name refuses every new key |
+| [one_row_per_title_times_out](one_row_per_title_times_out.md) | partly fixed | lost service | A limit for each value of a text timed out |
+| [one_sponsor_ends_outage_queries](one_sponsor_ends_outage_queries.md) | open | lost service | In a cluster of three processes, one loss during an outage stops every warm query |
+| [outage_has_exceptions](outage_has_exceptions.md) | open | lost service | Some warm queries get a 503 in an outage of the bucket |
+| [rebuild_gives_409](rebuild_gives_409.md) | open | lost service | Keyword queries get a 409 after a change of text options |
+| [second_deletion_told_unknown](second_deletion_told_unknown.md) | partly fixed | lost service | An old SDK cannot delete one name twice in five minutes without a key |
 | [slow_crash_loop_pauses_jobs](slow_crash_loop_pauses_jobs.md) | open | lost service | After indexers have kept dying every few minutes, a long job may wait for minutes |
 | [slow_query_beside_a_stop](slow_query_beside_a_stop.md) | partly fixed | lost service | A long query got a 503 when a merge took its segments, or its node stopped |
 | [throttle_misses_its_bounds](throttle_misses_its_bounds.md) | partly fixed | lost service | Processes share a bucket's rate limit unequally, and keep badly to a low one |
+| [two_losses_after_a_restart](two_losses_after_a_restart.md) | partly fixed | lost service | Two losses just after the survivor has rejoined across a split need an operator |
+| [woken_router_refuses_new_write](woken_router_refuses_new_write.md) | open | lost service | A router that has just woken from a freeze can refuse a new write with a 503 |
+| [carried_backup_keeps_deleted_rows](carried_backup_keeps_deleted_rows.md) | open | broken promise | A namespace that backups carry forward keeps its deleted rows there |
+| [followers_need_the_owner](followers_need_the_owner.md) | open | broken promise | Without their owner, followers read the bucket and cannot answer every query |
+| [forged_abort](forged_abort.md) | partly fixed | broken promise | A gateway's 200 passed for an aborted upload, whose parts then stayed for ever |
+| [hold_of_damaged_source](hold_of_damaged_source.md) | open | broken promise | A legal hold of a damaged source gets a 200 |
+| [limits_overshot](limits_overshot.md) | partly fixed | broken promise | Limits on namespaces can be overshot |
 | [long_queries_are_held](long_queries_are_held.md) | open | broken promise | A query that is still advancing is held for longer than the 10 s that reads were promised |
+| [pins_move_together](pins_move_together.md) | open | broken promise | Pins that move to one node pass a key's limit |
+| [pool_keeps_private_server_alive](pool_keeps_private_server_alive.md) | open | broken promise | The wheel's server outlives a Python that has forked |
+| [prefix_backup_after_upgrade_stops_keep](prefix_backup_after_upgrade_stops_keep.md) | partly fixed | broken promise | If the first backup after an upgrade leaves a namespace out, deleting that can stop its backups |
+| [purge_done_before_late_put](purge_done_before_late_put.md) | partly fixed | broken promise | A PUT that timed out can land after a purge is done |
+| [purges_take_longer](purges_take_longer.md) | open | broken promise | The deadline for purging was lengthened, and gained exceptions |
+| [repeat_told_unknown](repeat_told_unknown.md) | partly fixed | broken promise | After a failure, an older SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
+| [restart_slows_a_query](restart_slows_a_query.md) | open | broken promise | With sponsors, a query now and then takes over 90 ms in a rolling restart |
+| [restarts_stop_sweeps](restarts_stop_sweeps.md) | open | broken promise | Nothing is collected while no node lasts for a grace period |
+| [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | open | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
+| [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
+| [steps_cannot_be_stopped](steps_cannot_be_stopped.md) | partly fixed | broken promise | Sorting a million values went on after its client had hung up |
+| [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | open | broken promise | An orderly stop fails requests if the other nodes are full |
+| [sweeps_fall_behind](sweeps_fall_behind.md) | partly fixed | broken promise | Under a fast churn of names, deleted rows outlasted their deadline, and markers and receipts piled up |
 | [token_begins_late](token_begins_late.md) | partly fixed | broken promise | An SDK's call that had raised an error could still be applied for four minutes |
-| [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | limit | lost data | A node whose endpoint is switched to a copy of the bucket that has its latest pulse acknowledges writes there |
-| [lost_last_entry](lost_last_entry.md) | limit | lost data | The loss of a log's last entries goes unreported if their floor is lost or put back too |
-| [missing_head](missing_head.md) | limit | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
-| [wrong_head](wrong_head.md) | limit | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
-| [old_roster](old_roster.md) | limit | wrong answer | A frozen node answers from old state if the roster and its floor are both put back |
-| [older_objects_name_no_owner](older_objects_name_no_owner.md) | limit | wrong answer | A log entry or receipts that an earlier build wrote are believed in another namespace |
-| [upload_outlasts_receipts](upload_outlasts_receipts.md) | limit | wrong answer | One call of the asynchronous Python SDK can outlast its receipt, and undo a later write |
-| [narrow_link_ends_lease](narrow_link_ends_lease.md) | limit | lost service | Cold queries over a link that has narrowed keep a node from reading the roster |
-| [second_deletion_told_unknown](second_deletion_told_unknown.md) | limit | lost service | An old SDK cannot delete one name twice in five minutes without a key |
-| [two_losses_after_a_restart](two_losses_after_a_restart.md) | limit | lost service | Two losses just after the survivor has rejoined across a split need an operator |
-| [woken_router_refuses_new_write](woken_router_refuses_new_write.md) | limit | lost service | A router that has just woken from a freeze can refuse a new write with a 503 |
-| [carried_backup_keeps_deleted_rows](carried_backup_keeps_deleted_rows.md) | limit | broken promise | A namespace that backups carry forward keeps its deleted rows there |
-| [followers_need_the_owner](followers_need_the_owner.md) | limit | broken promise | Without their owner, followers read the bucket and cannot answer every query |
-| [limits_overshot](limits_overshot.md) | limit | broken promise | Limits on namespaces can be overshot |
-| [pins_move_together](pins_move_together.md) | limit | broken promise | Pins that move to one node pass a key's limit |
-| [purge_done_before_late_put](purge_done_before_late_put.md) | limit | broken promise | A PUT that timed out can land after a purge is done |
-| [purges_take_longer](purges_take_longer.md) | limit | broken promise | The deadline for purging was lengthened, and gained exceptions |
-| [repeat_told_unknown](repeat_told_unknown.md) | limit | broken promise | After a failure, an older SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
-| [restart_slows_a_query](restart_slows_a_query.md) | limit | broken promise | With sponsors, a query now and then takes over 90 ms in a rolling restart |
-| [restarts_stop_sweeps](restarts_stop_sweeps.md) | limit | broken promise | Nothing is collected while no node lasts for a grace period |
-| [ruled_out_cannot_be_deleted](ruled_out_cannot_be_deleted.md) | limit | broken promise | A namespace whose sound head is ruled out by a foreign object cannot be deleted through the API |
-| [small_promises_given_up](small_promises_given_up.md) | limit | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
-| [stop_needs_spare_capacity](stop_needs_spare_capacity.md) | limit | broken promise | An orderly stop fails requests if the other nodes are full |
 | [ack_after_rollback](ack_after_rollback.md) | fixed | lost data | An owner went on acknowledging writes after its namespace had been rolled back |
 | [adopt_turns_features_off](adopt_turns_features_off.md) | fixed | lost data | The repair of an old roster turned features off, and so undo |
 | [async_delete_applied_twice](async_delete_applied_twice.md) | fixed | lost data | One deletion by the asynchronous Python SDK took effect twice, and erased acknowledged writes |
@@ -91,7 +128,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [following_misses_an_erasure](following_misses_an_erasure.md) | fixed | lost data | A following backup did not notice an erasure during its own outage |
 | [following_never_retries_a_key](following_never_retries_a_key.md) | fixed | lost data | A following backup never tried a refused key again |
 | [following_trusts_its_listing](following_trusts_its_listing.md) | fixed | lost data | A following backup did not copy a deleted object again |
-| [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
 | [frozen_router](frozen_router.md) | fixed | lost data | A frozen node passed on the write that it held, which undid later acknowledged writes |
 | [frozen_while_joining](frozen_while_joining.md) | fixed | lost data | A node that was frozen while it joined passed on a write that it held, which undid a later delete |
 | [fuzzy_in_a_delete](fuzzy_in_a_delete.md) | fixed | lost data | A delete of all but a short fuzzy text deleted everything |
@@ -198,7 +234,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [at_falls_back_to_spared_backup](at_falls_back_to_spared_backup.md) | fixed | wrong answer | `--at` took an older backup in the place of one that was removed |
 | [at_skips_deleted_catalog](at_skips_deleted_catalog.md) | fixed | wrong answer | `--at` gave an older backup once a damaged catalog was deleted |
 | [at_skips_gap_before_damaged_catalog](at_skips_gap_before_damaged_catalog.md) | fixed | wrong answer | `--at` gave an older backup if its own was gone and the next was damaged |
-| [backup_has_write_that_is_lost](backup_has_write_that_is_lost.md) | fixed | wrong answer | A backup silently held an unacknowledged write that the cluster never showed |
 | [backup_misses_spare_behind_seals](backup_misses_spare_behind_seals.md) | fixed | wrong answer | Two more readers of the log missed an entry's spare key |
 | [backup_mixes_two_instants](backup_mixes_two_instants.md) | fixed | wrong answer | A backup had a write, but not a setting that was made before it |
 | [backup_tools_accept_a_mistyped_name](backup_tools_accept_a_mistyped_name.md) | fixed | wrong answer | A name that matched nothing was a success |
@@ -209,10 +244,10 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [change_of_model_hides_namespaces](change_of_model_hides_namespaces.md) | fixed | wrong answer | During a change of model, a query across namespaces missed most rows |
 | [change_of_model_resets_the_metric](change_of_model_resets_the_metric.md) | fixed | wrong answer | An import took the metric for a matter of plain vectors alone |
 | [changed_queries](changed_queries.md) | fixed | wrong answer | After the queries changed, the next ones got the old ones' effort |
-| [changed_since_misses_a_change](changed_since_misses_a_change.md) | fixed | wrong answer | A poll missed a killed restore, a lost note, and what was written while a clock was back |
 | [copy_of_refused_deferral_is_applied](copy_of_refused_deferral_is_applied.md) | fixed | wrong answer | A late copy of a deferred call was applied after that call had been refused |
 | [copy_onto_itself](copy_onto_itself.md) | fixed | wrong answer | A namespace that was copied onto itself got back rows that were deleted meanwhile |
 | [copy_takes_undone_deletion](copy_takes_undone_deletion.md) | fixed | wrong answer | A copy's resend missed what was written between an undeletion and the next deletion |
+| [count_differs_from_rows](count_differs_from_rows.md) | fixed | wrong answer | Across an old and a new namespace, a count of a `datetime` path differed from its rows |
 | [creation_stamp_moves](creation_stamp_moves.md) | fixed | wrong answer | A takeover just after a creation moved `created_at`, and `as_of` refused the first state |
 | [csv_list_of_codes_becomes_floats](csv_list_of_codes_becomes_floats.md) | fixed | wrong answer | DuckDB's list of strings `[1.10, 3.20]` was imported as floats |
 | [csv_list_of_codes_still_changes](csv_list_of_codes_still_changes.md) | fixed | wrong answer | A CSV list of codes such as `[008.45]` or `[12E3]` became floats |
@@ -297,8 +332,8 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [multi_vector_forgets_its_metric](multi_vector_forgets_its_metric.md) | fixed | wrong answer | A multi-vector lost its metric, or fixed it too early |
 | [negative_overflow_shifts_page](negative_overflow_shifts_page.md) | fixed | wrong answer | A negative overflow beside a small part shifted every later page |
 | [new_copy_gets_abandoned_snapshot](new_copy_gets_abandoned_snapshot.md) | fixed | wrong answer | A new copy got the snapshot of an abandoned one |
+| [normalising_loses_words](normalising_loses_words.md) | fixed | wrong answer | Once East Asian text was normalised, `Plan` no longer found `Plan①` |
 | [not_of_no_tokens](not_of_no_tokens.md) | fixed | wrong answer | `Not` of a text with no tokens left nothing out |
-| [offset_pages_shift](offset_pages_shift.md) | fixed | wrong answer | `ANN` pages by `offset` can repeat or skip a row with no write |
 | [old_sdk_is_told_not_found](old_sdk_is_told_not_found.md) | fixed | wrong answer | A 404 for a path made a live namespace seem absent |
 | [older_sdks_applied_write_gets_404](older_sdks_applied_write_gets_404.md) | fixed | wrong answer | An older SDK's applied write ended in a 404, and its applied commit in a 409 |
 | [one_restore_undoes_a_deletion](one_restore_undoes_a_deletion.md) | fixed | wrong answer | One restore brought a namespace back again after its deletion |
@@ -350,13 +385,11 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [spread_pages_follow_the_cache](spread_pages_follow_the_cache.md) | fixed | wrong answer | Pages of a spread namespace repeat a row when a holder stops |
 | [stale_hint](stale_hint.md) | fixed | wrong answer | A low effort outlived the queries and the rows that it was learned from |
 | [stale_on_an_old_copy](stale_on_an_old_copy.md) | fixed | wrong answer | For a second or two, a node that was led to an old copy of the bucket answered from it |
-| [stale_on_wrong_evidence](stale_on_wrong_evidence.md) | fixed | wrong answer | With `--presume-dead-after`, one suspended machine served deleted rows |
 | [stamp_across_namespaces_is_too_late](stamp_across_namespaces_is_too_late.md) | fixed | wrong answer | A branch as of a query across namespaces had rows that the query never saw |
 | [stamp_goes_back](stamp_goes_back.md) | fixed | wrong answer | A query gave a stamp from before acknowledged writes |
 | [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
 | [sum_loses_small_values](sum_loses_small_values.md) | fixed | wrong answer | A sum of floats lost its small values if larger ones of two sizes cancelled |
 | [sum_stops_at_greatest](sum_stops_at_greatest.md) | fixed | wrong answer | A sum or a score that overflowed was shown as the greatest float |
-| [times_are_cut](times_are_cut.md) | fixed | wrong answer | Times were cut in filters, so a delete took a row outside its bound |
 | [tokens_lowered_by_letter](tokens_lowered_by_letter.md) | fixed | wrong answer | A keyword search lowered each letter by itself, so `ΦΩΣ` did not find `φως` |
 | [true_resets_text_options](true_resets_text_options.md) | fixed | wrong answer | `"full_text_search": true` reset an attribute's options |
 | [ts_copy_denies_its_source](ts_copy_denies_its_source.md) | fixed | wrong answer | After a client hangs up during a copy's swap, a later copy can get a 404 for a source that exists |
@@ -395,7 +428,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [erase_misses_folders](erase_misses_folders.md) | fixed | security | `backups erase` left rows on a store that lists folder by folder |
 | [excluded_path_is_returned](excluded_path_is_returned.md) | fixed | security | An excluded path was returned inside its `json` value |
 | [failed_log_line_kills_its_task](failed_log_line_kills_its_task.md) | fixed | security | A log that failed ended vital loops, and one that stalled hung the node |
-| [failing_key_version_is_missed](failing_key_version_is_missed.md) | fixed | security | A disabled version of a key is missed if its reads hang, and blocks deletion if they get a 5xx |
 | [first_write_drops_key](first_write_drops_key.md) | fixed | security | A first write with a customer's key and no rows threw the key away |
 | [gap_revives_revoked_key](gap_revives_revoked_key.md) | fixed | security | A gap in the key file gave a revoked key the next entry's rights |
 | [groups_return_rows_unaudited](groups_return_rows_unaudited.md) | fixed | security | Groups and the recall call returned rows that were not logged |
@@ -413,7 +445,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [prefix_opens_at_restart](prefix_opens_at_restart.md) | fixed | security | A restart let `acme-` read `acme-labs-` |
 | [prefix_search_reads_holds](prefix_search_reads_holds.md) | fixed | security | A search by prefix showed the rows of legal holds |
 | [prefix_still_reads_some_holds](prefix_still_reads_some_holds.md) | fixed | security | A search by prefix still showed the rows of some holds |
-| [purge_is_blind](purge_is_blind.md) | fixed | security | A purge is said to be done beside copies that Freshet cannot see |
 | [quoted_name_blocks_revocation](quoted_name_blocks_revocation.md) | fixed | security | One customer's name kept another's key from being revoked |
 | [reader_keeps_departed_prefix_open](reader_keeps_departed_prefix_open.md) | fixed | security | A read key kept a departed tenant's prefix open to newcomers |
 | [rebuild_tells_token_the_size](rebuild_tells_token_the_size.md) | fixed | security | A 409 told a token the number of rows |
@@ -431,7 +462,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [revoked_key_leaves_prefix_open](revoked_key_leaves_prefix_open.md) | fixed | security | A revoked read key opened another tenant's prefix to its tenant's write key |
 | [revoked_prefix_is_given_away](revoked_prefix_is_given_away.md) | fixed | security | A new tenant silently got a revoked tenant's prefix and rows |
 | [rival_restore_leaves_other_key](rival_restore_leaves_other_key.md) | fixed | security | A rival restore left rows outside the customer's key |
-| [scores_tell_of_hidden_words](scores_tell_of_hidden_words.md) | fixed | security | A token's scores told how many hidden rows have a word |
 | [spoiled_entry_leads_to_departed_tenant](spoiled_entry_leads_to_departed_tenant.md) | fixed | security | After one slip in the key file, the tool's advice opened a departed customer's rows |
 | [store_echoes_token_into_log](store_echoes_token_into_log.md) | fixed | security | A session token that the store echoed reached the log |
 | [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
@@ -457,8 +487,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [dev_overcommits_memory](dev_overcommits_memory.md) | fixed | crash or hang | Each node of `freshet dev` took all of the machine's memory for its own limit |
 | [distinct_words_outgrow_a_fold](distinct_words_outgrow_a_fold.md) | fixed | crash or hang | A write of words that never repeat killed the indexer that folded it |
 | [errors_quote_long_strings](errors_quote_long_strings.md) | fixed | crash or hang | The error about a long string took twelve times its size, and killed a node |
-| [evicted_witnesses_forget](evicted_witnesses_forget.md) | withdrawn | crash or hang | A deadly request killed a third node if its witnesses had been evicted |
-| [fanout_kills_all](fanout_kills_all.md) | withdrawn | crash or hang | A query across namespaces that could crash a node would crash them all |
 | [filter_sets_fill_memory](filter_sets_fill_memory.md) | fixed | crash or hang | A filter of many parts killed a node, with a set of rows for each part |
 | [first_write_never_set_aside](first_write_never_set_aside.md) | fixed | crash or hang | A namespace whose first write killed nodes was never set aside, and could not be deleted |
 | [forwarded_crowd_fills_memory](forwarded_crowd_fills_memory.md) | fixed | crash or hang | Thousands of small writes that other nodes passed on killed their owner |
@@ -466,12 +494,10 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [greedy_query](greedy_query.md) | fixed | crash or hang | One query of about 100 bytes from a read-only key killed a node |
 | [highlights_copy_the_score](highlights_copy_the_score.md) | fixed | crash or hang | Each highlight copied its query's score, and one query killed a node |
 | [inherited_receipts_fill_memory](inherited_receipts_fill_memory.md) | fixed | crash or hang | Inherited receipts took a node past its memory |
-| [insisting_client_kills](insisting_client_kills.md) | withdrawn | crash or hang | A client that never stops resending a deadly request keeps killing nodes |
 | [job_outgrows_a_late_indexer](job_outgrows_a_late_indexer.md) | fixed | crash or hang | A merge that was planned before a small indexer joined took all of that indexer's memory |
 | [large_segment_never_reaches_folder](large_segment_never_reaches_folder.md) | fixed | crash or hang | On a slow disk, a large segment was begun again for ever |
 | [lasting_memory](lasting_memory.md) | fixed | crash or hang | Memory that nobody was charged for killed nodes, or shut other tenants out |
 | [late_path_rebuilds_the_tail](late_path_rebuilds_the_tail.md) | fixed | crash or hang | A late or foreign path had the whole tail built again |
-| [late_resend_kills_third](late_resend_kills_third.md) | withdrawn | crash or hang | A deadly request can kill a third node if its first resend comes late |
 | [load_job_outgrows_its_process](load_job_outgrows_its_process.md) | fixed | crash or hang | A load's job took a node, or an indexer, past its memory |
 | [long_strings_fill_memory](long_strings_fill_memory.md) | fixed | crash or hang | Long strings that begin alike made a namespace too large to open |
 | [memory_watch_ends_unseen](memory_watch_ends_unseen.md) | fixed | crash or hang | A node that was once out of file descriptors never watched its memory again |
@@ -491,9 +517,7 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [small_nodes_pass_their_limit](small_nodes_pass_their_limit.md) | fixed | crash or hang | Nodes of 256 and 512 MiB passed their limit, even in ordinary use |
 | [small_patch_fills_memory](small_patch_fills_memory.md) | fixed | crash or hang | A patch of 30 KB filled a node's memory |
 | [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |
-| [small_write_cleared_early](small_write_cleared_early.md) | withdrawn | crash or hang | A small write was cleared of suspicion before it was sent, and its resends killed five nodes |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
-| [third_node_after_an_excuse](third_node_after_an_excuse.md) | withdrawn | crash or hang | Two fixes excused a death that a request had caused, and it killed a third node |
 | [ties_fill_memory](ties_fill_memory.md) | fixed | crash or hang | One query for ten rows killed a node, if millions tied for the last place |
 | [tokens_filter_fills_memory](tokens_filter_fills_memory.md) | fixed | crash or hang | One query with a token took a node past its memory |
 | [two_deadly_jobs](two_deadly_jobs.md) | fixed | crash or hang | Two jobs that killed indexers were never set aside for long |
@@ -555,7 +579,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [foreign_entry_outlives_deletion](foreign_entry_outlives_deletion.md) | fixed | lost service | Another cluster's entry, left over from a deleted namespace, makes its true head look old |
 | [foreign_floor_merged](foreign_floor_merged.md) | fixed | lost service | An owner merged another cluster's floor into its own, and its sound log then looked too short |
 | [fourth_sponsor_shares_the_zone](fourth_sponsor_shares_the_zone.md) | fixed | lost service | With four sponsors, the loss of one zone needed an operator |
-| [full_drive_stops_serve](full_drive_stops_serve.md) | fixed | lost service | Another program that filled the drive stopped `freshet serve` |
 | [full_restart_under_a_limit](full_restart_under_a_limit.md) | fixed | lost service | After every process is killed, a bucket that throttles makes the recovery take over 20 s |
 | [further_vectors_read_many_times](further_vectors_read_many_times.md) | fixed | lost service | A cold search of a further vector read its segments many times over |
 | [given_up_openings_never_end](given_up_openings_never_end.md) | fixed | lost service | After an outage, small nodes read logs without end |
@@ -571,7 +594,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [indexer_witness_blocks_failover](indexer_witness_blocks_failover.md) | fixed | lost service | When only an indexer bridged a partition, nobody was evicted and nothing was relayed |
 | [indexers_evict_all_nodes](indexers_evict_all_nodes.md) | fixed | lost service | Indexers that could not reach the nodes evicted them all, again and again |
 | [inherited_receipts_crowd](inherited_receipts_crowd.md) | fixed | lost service | Receipts that a node inherits can shut other keys out |
-| [innocent_resend_refused](innocent_resend_refused.md) | fixed | lost service | A harmless request could be given up as deadly when two nodes were lost within five minutes |
 | [java_sdk_loses_refusals](java_sdk_loses_refusals.md) | fixed | lost service | The Java SDK could read no refusal of a change |
 | [jitter_cuts_reads_off](jitter_cuts_reads_off.md) | fixed | lost service | A bucket whose delay varied was taken for a narrow link |
 | [joint_schemas_fill_memory](joint_schemas_fill_memory.md) | fixed | lost service | Queries across many schemas outgrew a node's memory |
@@ -583,8 +605,8 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [large_refill_is_refused](large_refill_is_refused.md) | fixed | lost service | Deferring repeats failed some calls that had worked |
 | [last_write_stays](last_write_stays.md) | fixed | lost service | Every namespace kept its last write in memory, until the node refused every tenant |
 | [late_vector_fills_memory](late_vector_fills_memory.md) | fixed | lost service | One value of a new vector took memory for every earlier row |
+| [later_page_gets_413](later_page_gets_413.md) | fixed | lost service | A later page got a 413 where the first had passed |
 | [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
-| [listing_takes_too_long](listing_takes_too_long.md) | fixed | lost service | A listing slows with every namespace that was ever deleted, and in the end always fails |
 | [listing_waits_for_floor_writes](listing_waits_for_floor_writes.md) | fixed | lost service | A listing failed while the bucket refused writes |
 | [listings_fill_memory](listings_fill_memory.md) | fixed | lost service | Listings took a node to twice its memory |
 | [loan_origin_stops_older_build](loan_origin_stops_older_build.md) | withdrawn | lost service | A legal hold made during an upgrade left its source unreadable to the older build |
@@ -615,7 +637,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [old_canary_shuts_sound_namespace](old_canary_shuts_sound_namespace.md) | fixed | lost service | A canary under a disabled version of a key shuts the key's newer namespaces |
 | [old_freeze_shows_in_an_outage](old_freeze_shows_in_an_outage.md) | fixed | lost service | A freeze that was long over stopped a node's queries in the next outage |
 | [one_key_takes_every_connection](one_key_takes_every_connection.md) | fixed | lost service | One key's uploads stalled another's new connections |
-| [one_row_per_title_times_out](one_row_per_title_times_out.md) | fixed | lost service | A limit for each value of a text timed out |
 | [openings_stop_other_tenants](openings_stop_other_tenants.md) | fixed | lost service | One tenant's queries of missing names held up another's writes |
 | [orderly_stop_drops_embedding_write](orderly_stop_drops_embedding_write.md) | fixed | lost service | An orderly stop of a lone node failed the writes that were at their model |
 | [outage_fails_first_write](outage_fails_first_write.md) | fixed | lost service | A first write got a 503 in a short outage |
@@ -702,7 +723,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [trial_dropped_while_failing](trial_dropped_while_failing.md) | fixed | lost service | A node that could not read segments went back to work after 30 s |
 | [typed_damage_is_an_outage](typed_damage_is_an_outage.md) | fixed | lost service | After a restore had guessed its type, a head or a floor that was cut to nothing passed for an outage |
 | [uneven_bucket_withdraws_nodes](uneven_bucket_withdraws_nodes.md) | fixed | lost service | Sound nodes withdrew while half of the replies of the bucket were slow |
-| [unfenced_waits_for_ever](unfenced_waits_for_ever.md) | fixed | lost service | The 503 that asks for `freshet fence` took 10 to 25 s |
 | [unrecorded_opening_sets_aside](unrecorded_opening_sets_aside.md) | fixed | lost service | A sound namespace was set aside, though each of its owners had loaded it |
 | [upgrade_refuses_keywords](upgrade_refuses_keywords.md) | fixed | lost service | After an upgrade, a large idle namespace refused keyword queries |
 | [upload_note_too_long](upload_note_too_long.md) | fixed | lost service | On MinIO, no segment of 32 MiB or more could be saved |
@@ -763,7 +783,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [follower_unaware_of_itself](follower_unaware_of_itself.md) | fixed | broken promise | A ready follower does not answer for an absent owner until a query has gone through its node |
 | [following_keeps_purged_rows](following_keeps_purged_rows.md) | fixed | broken promise | A following backup kept purged rows for up to a day beyond `--keep` |
 | [following_reports_a_race](following_reports_a_race.md) | fixed | broken promise | A following backup said `NOT BACKED UP` of a sound, busy namespace |
-| [forged_abort](forged_abort.md) | fixed | broken promise | A gateway's 200 passed for an aborted upload, whose parts then stayed for ever |
 | [frequent_replacements_end_undo](frequent_replacements_end_undo.md) | fixed | broken promise | The 65th replacement ended the undoing of the first, and `as_of` refused a `since` |
 | [frozen_put_stays](frozen_put_stays.md) | fixed | broken promise | Rows that a frozen owner uploaded on waking were never purged |
 | [full_folder_stops_keep](full_folder_stops_keep.md) | fixed | broken promise | One refused file stopped `--keep` |
@@ -799,7 +818,6 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [outage_waits_for_a_change](outage_waits_for_a_change.md) | fixed | broken promise | In an outage of the bucket, reads waited 10 s for a change that was under way when it began |
 | [outage_waits_for_a_peer](outage_waits_for_a_peer.md) | fixed | broken promise | In an outage of the bucket, requests waited for seconds if their owner was silent too |
 | [pins_pass_their_limit](pins_pass_their_limit.md) | fixed | broken promise | Pins that came together all passed a key's limit |
-| [prefix_backup_after_upgrade_stops_keep](prefix_backup_after_upgrade_stops_keep.md) | fixed | broken promise | If the first backup after an upgrade leaves a namespace out, deleting that can stop its backups |
 | [probe_slowed_by_a_gap](probe_slowed_by_a_gap.md) | fixed | broken promise | A follower's probe took four or more round trips beside a gap between entries in flight |
 | [probes_stay](probes_stay.md) | fixed | broken promise | A killed process left an object under `probes/` for good |
 | [profile_lacks_a_fusions_collapse](profile_lacks_a_fusions_collapse.md) | fixed | broken promise | A profile had no `collapse` beside a fusion |
@@ -844,10 +862,8 @@ There are 855: 4 open, 8 partly fixed, 23 limit, 809 fixed, 11 withdrawn, 0 refu
 | [split_gives_ids_two_types](split_gives_ids_two_types.md) | fixed | broken promise | `--namespace-column` gave new namespaces another type of id or vector |
 | [split_import_gives_clashing_types](split_import_gives_clashing_types.md) | fixed | broken promise | One column got different types in the namespaces of one import |
 | [split_import_shares_only_floats](split_import_shares_only_floats.md) | fixed | broken promise | `--namespace-column` gave one column different types |
-| [steps_cannot_be_stopped](steps_cannot_be_stopped.md) | fixed | broken promise | Sorting a million values went on after its client had hung up |
 | [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
 | [stray_object](stray_object.md) | fixed | broken promise | A stray object stopped a namespace's purging |
-| [sweeps_fall_behind](sweeps_fall_behind.md) | fixed | broken promise | Under a fast churn of names, deleted rows outlasted their deadline, and markers and receipts piled up |
 | [sweeps_miss_unlisted_name](sweeps_miss_unlisted_name.md) | fixed | broken promise | On SeaweedFS, no sweep visited `docs.versions` |
 | [undelete_doubles_purge_deadline](undelete_doubles_purge_deadline.md) | fixed | broken promise | After an undeletion, a deleted row stayed for a second retention |
 | [undo_misses_spare](undo_misses_spare.md) | fixed | broken promise | `as_of` and `undelete` gave a 500, though a spare key still held the entry |

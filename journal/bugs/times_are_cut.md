@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** wrong answer
 - **Test:** `times_in_one_millisecond_are_told_apart` in `crates/freshet/tests/cluster/times.rs`, and `an_attribute_from_before_finer_times_goes_on_cutting_them_beside_a_new_one` in `testing/simulation/tests/scenarios/conditions.rs`
-- **Left:** An attribute that was declared before `format-9` goes on cutting times to milliseconds, so "write if newer" can skip a version that is under 1 ms newer.
+- **Left:** A path, or an attribute that was declared before `format-9`, goes on cutting times to milliseconds, so "write if newer" can skip a version that is under 1 ms newer.
 
 ## How it showed
 

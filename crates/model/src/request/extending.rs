@@ -34,8 +34,7 @@ impl Schema {
         {
             if is_fine(&cut.name) {
                 extended.drop_attribute(id);
-                // A path is read from its `json` again, which has every digit.
-                let source = cut.source.clone().or(Some(Source::Widened(id)));
+                let source = Some(Source::Widened(id));
                 extended.attributes.push(Attribute {
                     element: ScalarType::FineTime,
                     source,

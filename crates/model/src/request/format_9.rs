@@ -15,7 +15,9 @@ pub(super) fn use_format_9(
     // An attribute that has cut any time must go on doing so.
     let is_new = |index: usize| before.attributes.get(index).is_none_or(|it| it.untyped);
     let keeps_times = |it: &Attribute| {
+        // A path cannot be declared with a precision, so no export could keep its own.
         it.element == ScalarType::Datetime
+            && it.as_path().is_none()
             && !declarations
                 .iter()
                 .any(|own| own.name == it.name && own.precision == Some(Milliseconds))

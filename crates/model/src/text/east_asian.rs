@@ -85,6 +85,16 @@ fn split_endings(
     visit(middle..bytes.end);
 }
 
+/// Cuts `text` before and after each enclosed or squared sign, such as `①` or `㎏`. Each is then normalised by itself,
+/// or its digits or letters would join the word beside it.
+pub(super) fn between_signs(text: &str) -> impl Iterator<Item = Range<usize>> {
+    let is_sign = |it| matches!(it, '\u{2460}'..='\u{24ff}' | '\u{3200}'..='\u{33ff}' | '\u{1f100}'..='\u{1f2ff}');
+    let cuts = text.match_indices(is_sign).flat_map(|(at, sign)| [at, at + sign.len()]);
+    let pieces =
+        cuts.chain([text.len()]).scan(0, |start, end| Some(std::mem::replace(start, end)..end));
+    pieces.filter(|it| !it.is_empty())
+}
+
 #[cfg(test)]
 mod tests {
     use crate::text::TextOptions;
@@ -109,6 +119,17 @@ mod tests {
         ] {
             assert_eq!(tokens(text), expected);
         }
+    }
+
+    #[test]
+    fn a_sign_that_is_normalised_joins_no_word() {
+        let mut options = TextOptions::parse(r#"{"tokenizer": "kuromoji"}"#, None).unwrap();
+        options.normalizes = true;
+        let (text, mut found) = ("Ｐｌａｎ①を50㎏", Vec::new());
+        options.analysis().split_text(text, true, |words, source| {
+            found.push(format!("{}={}", words[0].text, &text[source]));
+        });
+        assert_eq!(found.join(" "), "Plan=Ｐｌａｎ 1=① を=を 50=50 kg=㎏");
     }
 
     #[test]

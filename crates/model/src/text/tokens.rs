@@ -240,10 +240,17 @@ impl Analysis {
         match self.tokenizer {
             Tokenizer::WordV3 | Tokenizer::WordV4 => split_at_boundaries(text, visit_at),
             _ if self.normalizes => {
-                let plain = PlainText::new(text, Orthography::NEUTRAL, with_sources);
-                east_asian::split(plain.as_str(), |bytes| {
-                    visit(&[Word::at(plain.as_str(), bytes.clone())], plain.source_of(bytes));
-                });
+                for Range { start, end } in east_asian::between_signs(text) {
+                    let plain =
+                        PlainText::new(&text[start..end], Orthography::NEUTRAL, with_sources);
+                    east_asian::split(plain.as_str(), |bytes| {
+                        let source = plain.source_of(bytes.clone());
+                        visit(
+                            &[Word::at(plain.as_str(), bytes)],
+                            start + source.start..start + source.end,
+                        );
+                    });
+                }
             }
             Tokenizer::Kuromoji | Tokenizer::Smartcn | Tokenizer::Nori => {
                 east_asian::split(text, visit_at)

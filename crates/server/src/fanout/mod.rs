@@ -94,8 +94,8 @@ async fn answer(
     }
 
     let is_by_prefix = matches!(namespaces, Selection::Prefix(_));
-    let (fitted, asked) = (fit(owner, &names, &request).await, Arc::new(request));
-    let plan = Plan {
+    let (mut fitted, asked) = (fit(owner, &names, &request).await, Arc::new(request));
+    let mut plan = Plan {
         template,
         request: fitted.as_ref().map_or_else(|| asked.clone(), |it| Arc::new(it.request.clone())),
         namespace_keys,
@@ -115,8 +115,16 @@ async fn answer(
     let (outcome, memory) = loop {
         runs.next().ok_or_else(|| Error::Unavailable("the query kept losing its nodes".into()))?;
         let memory = reserve();
-        match Run::new(router, &plan, memory.clone(), crowded).answer().await {
+        let answer = Run::new(router, &plan, memory.clone(), crowded).answer().await;
+        match answer {
             Ok(outcome) => break (outcome, memory),
+            // The page may fit without the rows before it.
+            Err(Setback::Refused(Reply { status: 413, .. }) | Setback::Crowded(_))
+                if fitted.is_some() =>
+            {
+                (fitted, plan.request) = (None, asked.clone());
+                plan.stages.lock().restart();
+            }
             Err(Setback::Refused(reply)) => return Err(reply),
             Err(Setback::Crowded(error)) if runs.is_empty() => return Err(error.into()),
             Err(Setback::Crowded(_)) => {

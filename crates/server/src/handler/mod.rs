@@ -246,11 +246,18 @@ impl Owner {
             let node = (&self.host, &self.cluster, &self.first_pages);
             fitted = apart(|| Fitted::new(node, call.name.as_str(), query, replicas)).await;
         }
-        let searched = fitted.as_ref().map_or(query, |it| &it.request);
-        let mut outcome = if work.as_follower {
-            apart(|| self.namespaces.query_follower(call, searched)).await?
-        } else {
-            self.namespaces.query(call, searched).await?
+        let mut outcome = loop {
+            let searched = fitted.as_ref().map_or(query, |it| &it.request);
+            let outcome = if work.as_follower {
+                apart(|| self.namespaces.query_follower(call, searched)).await
+            } else {
+                self.namespaces.query(call, searched).await
+            };
+            match outcome {
+                // The page may fit without the rows before it.
+                Err(Failure::Error(Error::TooLarge(_))) if fitted.is_some() => fitted = None,
+                outcome => break outcome?,
+            }
         };
         fitted.into_iter().for_each(|it| it.apply(&mut outcome));
         self.first_pages.note(call.name.as_str(), query, &outcome, work.began);

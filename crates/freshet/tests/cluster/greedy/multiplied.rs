@@ -149,3 +149,31 @@ async fn a_node_builds_in_pieces_what_was_cut_for_an_indexer_that_has_gone() {
     let peak = node.usage().unwrap().peak_resident_bytes;
     assert!(jobs > Some(1.0) && peak <= 384 * MIB as u64, "{jobs:?} jobs took {} MiB", peak >> 20);
 }
+
+#[tokio::test]
+async fn a_later_page_is_answered_though_the_rows_before_it_would_not_fit() {
+    let site = Site::start(&["--cache-memory", "128MiB"]).await;
+    let schema = json!({"body": {"type": "string", "filterable": false}});
+    for first in (0..2_400).step_by(100) {
+        let row = |id| json!({"id": id, "vector": [id, 1], "body": "x".repeat(100_000)});
+        let rows = Value::from_iter((first..first + 100).map(row));
+        site.load(
+            NAME,
+            &json!({"upsert_rows": rows, "schema": schema, "distance_metric": "euclidean_squared"}),
+        )
+        .await;
+    }
+    site.watched(crate::table::Table::new(NAME, 2).until_indexed(&site.client)).await;
+    let own = format!("/v2/namespaces/{NAME}/query");
+    for (path, mut query) in [(&*own, json!({})), ("/v2/query", json!({"namespaces": [NAME]}))] {
+        let ask = async |query: &Value| {
+            let reply = settled(async || site.client.send("POST", path, query.to_string()).await);
+            site.watched(reply).await.ok().unwrap()
+        };
+        (query["rank_by"], query["top_k"]) = (json!(["vector", "ANN", [0, 1]]), 1_600.into());
+        ask(&query).await;
+        (query["top_k"], query["offset"]) = (1.into(), 1_600.into());
+        query["include_attributes"] = json!(["body"]);
+        assert_eq!(ask(&query).await["rows"][0]["id"], 1_600, "{path}");
+    }
+}
