@@ -53,6 +53,7 @@ A link leads to a bug's own file, which tells what has been fixed of it. [The ot
 
 ## Other lost service
 
+- `jitter_keeps_cut_off_node`: If the bucket's latency is uneven, a node that alone loses it is not evicted, and its writes wait 10-12 s for it to resign. Before [the verdict on a path](partial-outages.md) that took 3-6 s.
 - `store_collapse`: A large cluster that saturates its store [failed 40-70% of its queries](separate-machines.md#the-collapse) for a minute. It has not been run again since the throttle.
 - `zone_loss_is_slow`: When a zone was lost, queries were [slow for 14 s](separate-machines.md#a-zones-loss), and writes took 7 s.
 - `doubled_load_is_not_carried`: After the load doubled, service was [whole within 20 s](recoveries.md) in only two runs of four.

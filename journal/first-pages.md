@@ -40,5 +40,6 @@ In these cases the second page is the true ranking's, so the old repeat can show
 - Over 65,000 other searches of ten rows for each search thread came between them. That is about 20 s on a saturated node, and 18 minutes at 60 a second.
 - The rows before the page [do not fit in memory](bugs/later_page_gets_413.md).
 - The namespace is spread or the query is of several, and a write came between them.
-- Two clients walk the same query at once, and only one began with `offset`.
+- Two clients walk the same query in step, and the other [began with `offset`](bugs/plain_search_bends_exact_walk.md).
+- A row that the first page missed is patched between the pages, and so counts as new.
 - The first page had `cluster_share`, whose rows may lie anywhere in the true ranking.

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first. [More are open](../bugs-without-tests.md) that have neither a file nor a test.
 
 <!-- bugs -->
-There are 871: 34 open, 38 partly fixed, 794 fixed, 5 withdrawn, 0 refuted.
+There are 872: 34 open, 38 partly fixed, 795 fixed, 5 withdrawn, 0 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -347,6 +347,7 @@ There are 871: 34 open, 38 partly fixed, 794 fixed, 5 withdrawn, 0 refuted.
 | [partly_composed_word_is_missed](partly_composed_word_is_missed.md) | fixed | wrong answer | A word was missed if only some of its accents were composed |
 | [percentile_takes_next_rank](percentile_takes_next_rank.md) | fixed | wrong answer | `ApproxPercentile` gave the next value for some shares |
 | [phrase_misses_its_text](phrase_misses_its_text.md) | fixed | wrong answer | Under the legal tokenizer, a phrase could miss the text that it was copied from |
+| [plain_search_bends_exact_walk](plain_search_bends_exact_walk.md) | fixed | wrong answer | Somebody's plain search changed the later pages of an exact walk |
 | [poll_restarts_failed_copy](poll_restarts_failed_copy.md) | fixed | wrong answer | Polls of one copy gave different endings |
 | [possessive_ends_no_sentence](possessive_ends_no_sentence.md) | fixed | wrong answer | Under the legal tokenizer, a sentence that ended in `'s.` or `n't.` ran into the next |
 | [possessive_joins_next_initials](possessive_joins_next_initials.md) | fixed | wrong answer | Under the legal tokenizer, the `s` of some possessives was joined to the next initials |

@@ -43,15 +43,40 @@ struct Noted {
     ranking: u64,
     limit: u32,
     id_count: u32,
+    /// The `offset` with which its walk would go on.
+    next_offset: u32,
     stamp: i64,
     at: Instant,
+}
+
+/// How well a first page suits a later one, if several clients have sent the same search. The best comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Likelihood {
+    /// Its walk has come just so far, and was promised the true ranking.
+    NextOfExactWalk,
+    NextOfPlainWalk,
+    /// It had the length that the later page has, or skips.
+    SameLength,
+    OtherLength,
+}
+
+impl Noted {
+    fn likelihood(&self, key: PageKey) -> Likelihood {
+        match self.next_offset as usize == key.offset {
+            true if self.id_count == 0 => Likelihood::NextOfExactWalk,
+            true => Likelihood::NextOfPlainWalk,
+            false if [key.offset, key.limit].contains(&(self.limit as usize)) => {
+                Likelihood::SameLength
+            }
+            false => Likelihood::OtherLength,
+        }
+    }
 }
 
 /// A first page that a later one may follow.
 #[derive(Debug, Serialize, Deserialize)]
 struct Recalled {
-    /// Whether it had another length than the later page has, or skips.
-    is_unlikely: bool,
+    likelihood: Likelihood,
     age: Duration,
     page: FirstPage,
 }
@@ -104,8 +129,10 @@ impl Queue {
     ) {
         let (ranking, limit, id_count) = (key.ranking, key.limit as u32, page.ids.len());
         // One search that is repeated all the time must not push the others out.
-        if let Some(same) = self.pages.pop_back_if(|it| (it.ranking, it.limit) == (ranking, limit))
-        {
+        let is_same = |it: &mut Noted| {
+            (it.ranking, it.limit, it.id_count == 0) == (ranking, limit, id_count == 0)
+        };
+        if let Some(same) = self.pages.pop_back_if(is_same) {
             self.ids.truncate(self.ids.len() - same.id_count as usize);
         }
         while (self.pages.len() >= MAX_PAGES || self.ids.len() + id_count > MAX_IDS)
@@ -119,22 +146,26 @@ impl Queue {
             ranking,
             limit,
             id_count: id_count as u32,
+            next_offset: limit,
             stamp: page.stamp,
             at,
         });
     }
 
-    fn find(&self, key: PageKey, now: Instant) -> Option<Recalled> {
-        let is_unlikely = |it: &Noted| ![key.offset, key.limit].contains(&(it.limit as usize));
-        let with_starts = self.pages.iter().rev().scan(self.ids.len(), |start, page| {
+    fn find(&mut self, key: PageKey, now: Instant) -> Option<Recalled> {
+        let with_starts = self.pages.iter_mut().rev().scan(self.ids.len(), |start, page| {
             *start -= page.id_count as usize;
             Some((page, *start))
         });
         let of_ranking = with_starts.filter(|(page, _)| page.ranking == key.ranking);
-        let (noted, start) = of_ranking.min_by_key(|(page, _)| is_unlikely(page))?;
+        let (noted, start) = of_ranking.min_by_key(|(page, _)| page.likelihood(key))?;
+        let likelihood = noted.likelihood(key);
+        if likelihood <= Likelihood::NextOfPlainWalk {
+            noted.next_offset = noted.next_offset.saturating_add(key.limit as u32);
+        }
         let ids = self.ids.range(start..start + noted.id_count as usize).copied().collect();
         let page = FirstPage { ids, stamp: noted.stamp };
-        Some(Recalled { is_unlikely: is_unlikely(noted), age: now - noted.at, page })
+        Some(Recalled { likelihood, age: now - noted.at, page })
     }
 }
 
@@ -173,7 +204,7 @@ impl Fitted {
         for RecalledPages { pages } in answers {
             for (best, theirs) in best.iter_mut().zip(pages) {
                 *best =
-                    best.take().into_iter().chain(theirs).min_by_key(|it| (it.is_unlikely, it.age));
+                    best.take().into_iter().chain(theirs).min_by_key(|it| (it.likelihood, it.age));
             }
         }
         let mut request = request.clone();
@@ -206,7 +237,7 @@ mod tests {
         push(5000, 2);
         (0..3000).for_each(|_| push(5000, 3));
         assert!(queue.pages.capacity() <= MAX_PAGES && queue.ids.capacity() <= MAX_IDS);
-        let found = |ranking, limit| queue.find(key(ranking, limit), now).map(|it| it.page.ids);
+        let mut found = |ranking, limit| queue.find(key(ranking, limit), now).map(|it| it.page.ids);
         assert_eq!([found(0, 1), found(2960, 9)], [None, Some(vec![2960])]);
         assert_eq!([2, 3, 9].map(|limit| found(5000, limit).unwrap().len()), [2, 3, 3]);
     }

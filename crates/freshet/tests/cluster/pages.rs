@@ -82,6 +82,20 @@ async fn later_pages_fit_a_first_that_had_no_offset_whichever_nodes_answer() {
 }
 
 #[tokio::test]
+async fn a_walk_with_an_offset_from_its_start_stays_exact_beside_plain_searches() {
+    let (cluster, _) = indexed(1).await;
+    let client = cluster.client(0);
+    let (query, _, truth) = missing_a_row(&client, &json!({})).await;
+    for offset in [0, 10, 20] {
+        let page = ids(&client, &query, json!({"top_k": 10, "offset": offset})).await;
+        assert_eq!(page, truth[offset..][..10]);
+        for top_k in [20, 10] {
+            ids(&client, &query, json!({"top_k": top_k})).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_write_shifts_later_pages_only_by_the_rows_that_it_puts_before_them() {
     let (cluster, table) = indexed(1).await;
     let client = cluster.client(0);
