@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first. [More are open](../bugs-without-tests.md) that have neither a file nor a test.
 
 <!-- bugs -->
-There are 872: 34 open, 38 partly fixed, 795 fixed, 5 withdrawn, 0 refuted.
+There are 873: 34 open, 38 partly fixed, 796 fixed, 5 withdrawn, 0 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -750,6 +750,7 @@ There are 872: 34 open, 38 partly fixed, 795 fixed, 5 withdrawn, 0 refuted.
 | [copy_waits_through_outage](copy_waits_through_outage.md) | fixed | broken promise | With no sponsors, a copy that is under way waits through an outage |
 | [crop_counts_spellings](crop_counts_spellings.md) | fixed | broken promise | `max_chars` takes the spellings of one word for different matches |
 | [daily_visit_counts_only_live_names](daily_visit_counts_only_live_names.md) | fixed | broken promise | A following backup's daily visit took days where most names were deleted |
+| [daily_visit_hides_a_lost_object](daily_visit_hides_a_lost_object.md) | fixed | broken promise | A following backup mended its archive with no warning |
 | [damaged_image_stops_erasure](damaged_image_stops_erasure.md) | fixed | broken promise | A damaged image of `docs.versions` stopped an erasure |
 | [dead_pulses_stay](dead_pulses_stay.md) | fixed | broken promise | Each process that crashed left its pulse in the bucket for ever |
 | [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |

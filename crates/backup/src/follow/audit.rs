@@ -1,6 +1,6 @@
 //! Looks for objects that have gone from the archive. No note tells of those, and visits trust their earlier listings.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_format::ObjectId;
 use freshet_model::{Error, Name};
@@ -8,6 +8,7 @@ use freshet_storage::errors::missing;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::visits::Visitor;
+use crate::archive::Archive;
 use crate::catalog::Line;
 use crate::image::File;
 use crate::inventory::{self, Folder};
@@ -21,8 +22,8 @@ pub(super) type Needs = BTreeMap<ObjectId, Vec<(File, u64)>>;
 pub(super) struct Audited {
     /// Those of the lines that are whole.
     pub needs: Needs,
-    /// The others, each with its image and what it lacks.
-    pub broken: Vec<(Name, ObjectId, Error)>,
+    /// The names of the others. Their visits tell what they lack.
+    pub broken: BTreeSet<Name>,
 }
 
 /// Holds a catalog's `lines` against a listing of the archive. `known` is from the audit before.
@@ -36,18 +37,14 @@ pub(super) async fn audit(
     let check = |(name, Line { image, .. }): (Name, Line)| {
         let (folder, known) = (folders.remove(&name).unwrap_or_default(), known.remove(&image));
         async move {
-            let files = match known {
-                Some(files) => Ok(files),
-                None => archive.image(&name, &folder, image).await.map(|it| it.files().collect()),
-            };
-            let files = files.and_then(|it| check_has(&name, &folder, image, &it).map(|()| it));
+            let files = whole_files(archive, (&name, &folder), image, known).await;
             Ok((name, image, files))
         }
     };
     let take_in = |mut audited: Audited, (name, image, files)| async move {
         match files {
             Ok(files) => drop(audited.needs.insert(image, files)),
-            Err(damage @ Error::Damaged(_)) => audited.broken.push((name, image, damage)),
+            Err(Error::Damaged(_)) => drop(audited.broken.insert(name)),
             Err(error) => return Err(error),
         }
         Ok(audited)
@@ -56,16 +53,21 @@ pub(super) async fn audit(
     checks.try_fold(Audited::default(), take_in).await
 }
 
-fn check_has(
-    name: &Name,
-    folder: &Folder,
+/// The files of an `image`, unless the folder lacks any. It is read only if they are not `known`.
+pub(super) async fn whole_files(
+    archive: &Archive,
+    (name, folder): (&Name, &Folder),
     image: ObjectId,
-    files: &[(File, u64)],
-) -> Result<(), Error> {
+    known: Option<Vec<(File, u64)>>,
+) -> Result<Vec<(File, u64)>, Error> {
+    let files = match known {
+        Some(files) => files,
+        None => archive.image(name, folder, image).await?.files().collect(),
+    };
     let mut all =
         files.iter().map(|(file, bytes)| (*file, Some(*bytes))).chain([(File::Image(image), None)]);
     match all.find(|(file, bytes)| folder.whole_copies(name, *file, *bytes).is_empty()) {
         Some((file, _)) => Err(missing(&format!("{}{file}", layout::folder(name)))),
-        None => Ok(()),
+        None => Ok(files),
     }
 }

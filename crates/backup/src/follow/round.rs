@@ -150,14 +150,7 @@ impl<'a> Rounds<'a> {
         let Audited { needs, broken } =
             audited.inspect_err(|error| report(Event::Trouble(error))).unwrap_or_default();
         (self.audit, self.audited) = (None, Some((needs, archive.host.now() + AUDIT_INTERVAL)));
-        // One that has been replaced meanwhile may have been pruned.
-        let is_latest =
-            |name: &Name, image| self.visits.lines.get(name).is_some_and(|it| it.image == image);
-        broken
-            .iter()
-            .filter(|it| is_latest(&it.0, it.1))
-            .for_each(|it| report(Event::Trouble(&it.2)));
-        self.visits.add_doubted(broken.into_iter().map(|it| it.0).collect(), self.cursor.until());
+        self.visits.add_doubted(broken, self.cursor.until());
     }
 
     async fn beside<T>(&mut self, work: impl Future<Output = T>) -> T {

@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
+use super::audit::whole_files;
 use super::follower::{Event, Follower};
 use super::saved::Saved;
 use super::unchanged::unchanged_line;
@@ -84,6 +85,13 @@ impl Visitor<'_> {
                 return Visited { name, line: Err(error), folder: None, may_expire: false };
             }
         };
+        // This is about to mend whatever the archive has lost, so no audit would find that.
+        if let Some(line) = previous.namespaces.get(&name).filter(|_| is_doubted)
+            && let Err(loss @ Error::Damaged(_)) =
+                whole_files(archive, (&name, &folder), line.image, None).await
+        {
+            (self.follower.report)(Event::Trouble(&loss));
+        }
         let backup = Backup {
             source,
             lock: &self.lock,
