@@ -25,7 +25,7 @@ The testers and reviewers that these pages mention were language models.
 - [What changed up to `e61725e3`](earlier-changes.md)
 - [What changed after it](later-changes.md)
 - [The steps of each upgrade, up to `dae61b6f`](earlier-upgrades.md)
-- [What the corrections cost](cost-of-corrections.md)
+- [What the corrections cost](cost-of-corrections.md), and [the fixes after `dae61b6f`](cost-of-format-9.md)
 
 ## The log, ownership and freshness
 - [The log's commit path](commit-path.md)

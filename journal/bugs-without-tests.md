@@ -21,6 +21,7 @@ A link leads to a bug's own file, which tells what has been fixed of it. [The ot
 - `usage_falls_short`: Usage was [5.5% short](testers-of-format-8.md) in one run with pauses, which was never traced. A crash loses a minute of counts, and nobody counts an entry that lands as its owner is replaced.
 - `old_holder_pages`: During an upgrade from `78f40ed8`, the part of a page that an older holder gives [is not exact](exact-pages.md).
 - `read_row_keeps_old_vector_elsewhere`: A row that is read, edited and written back keeps its old text's vector if it goes under another id, or if someone has changed it since.
+- `dist_changes_beside_aggregate`: Across namespaces whose times have two precisions, an aggregate beside a query shifts its `Dist` by under a millisecond, which can reorder ties.
 - `listing_runs_ahead`: A listing can show a creation or a deletion before queries do.
 
 ## Security, and deleted data that stays

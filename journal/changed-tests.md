@@ -719,3 +719,42 @@ Another model that made none of them read the changes from `615aea4c` to `5f3f0b
 
 That rule was also tried with `curl` on `5f3f0bf1`. The declaration got a 200 for a widened attribute and its copy, and a 400 for a `float` that was new, or dropped and added again.
 One case differs. If an attribute's first write has `1` and then `0.5`, the manual and the model have it widen, but a later `int` gets a 400. The checker sends no such write.
+
+Another model that made none of them read the changes from `dae61b6f` to `a0cdd48d`. It ran none of the tests.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| `2f4c5d44`: the upgrade | Its newest feature is `format-9`. The load writes a `datetime`, but only once that is on | The behaviour has changed, but this is **looser**. Before, the load wrote what the feature changes all along, so the rollback tested the gate. Now no row reaches that gate while it is shut, though R3 names this test. A story checks only that times are cut until then. To restore it, write one `datetime` and some East Asian text from the start, and a second `datetime` afterwards |
+| `2f4c5d44`: stored buckets | They turn on `format-9`, and three releases must open | Stricter |
+| `5632428d` (not marked) | `the_filter_is_joined_to_each_query_and_subquery_however_it_is_spelled` is deleted with the code that it tested | The behaviour has changed: the binder now applies the filter. But this is **looser**. No test of tokens now sends an escaped key, a repeated `filters`, a subquery within a subquery, or 9,999 levels. Sending those bodies with a token would restore it. K60 still names the test |
+| `f999a5f9` | The tests of redirects name a library, and those of copies have the proxy's id. Curl's repeat must now be written | **Looser** than the tests that it changes, by decision, and it says so. Those were new since `dae61b6f`. A held repeat from curl or an unknown client, or an older SDK's copy with only a cookie, may again undo a delete. The tests now demand that, and the manual says it. The two expected failures of those bugs stay. Only the guards would restore it |
+| `ab4ab690`, `bf058a3d` | A live client behind a proxy may follow one redirect, and then may not | As strict. The first was looser, and the second undoes it to the byte |
+| `3d39f87d` | The notes' tests use a cursor where a backup used a reader | The behaviour has changed. As strict for polls, and slightly **looser** for backups. The markers may come in a second step, 15 s later. Three tests of the reader that a backup used now test only polls: the exact end of a cover, notes that cannot tell, and the pages of reminders. Running them on a cursor too would restore it. New tests and seeds cover the cursor's lost notes and silent nodes |
+| `7d6eeb40`: values | Three tests expect every digit, and the test of cut times declares `ms` | The behaviour has changed. Stricter, and as strict |
+| `7d6eeb40`: imports | Four refusals of a fine time give way to three in `times.rs` | Slightly **looser**. All three are NDJSON, in row 1. No test now refuses a fine time from CSV or Parquet, or in a later row, or passes `.456000` on the way. The check is shared, so the risk is small. Importing the four old files into an attribute that cuts would restore it |
+| `582f39e3` | Only one namespace's entries are refused, and only at the successor | The old means relied on a bug. As strict: the same giving up within 200 s, and the same read. Another story still refuses every node's entries |
+| `d08df627` | The simulated client does not parse a 202 that has a `Location` | The behaviour has changed. As strict, since a new story demands that this body is no JSON |
+| `55d82773` | A bool, and not a fraction, clashes with a sorted `int` | The behaviour has changed. As strict. The stories of unions compare a widened number with one namespace's answer |
+| `010d51ad` | A first import of a duration declares it | The behaviour has changed. Stricter: the second refusal is the same, and one is new |
+| `6f4391d6` | A lost digest has a list of its own | The behaviour has changed. Stricter: no past may be called lost |
+| `56593440` | A tight node declines a last resort that has a tail | The old test was wrong. As strict, and a new one has the case with no tail |
+| `79a8e88e` | A delete for `U.S.` may not rely on `U. S. v. Nixon` | The behaviour has changed. As strict: the case has one outcome, now the safer one |
+| `f27cb3f9`, `9f20db4a` (not marked) | A 409 has no digit, and a resent copy ends with a 200 | Stricter |
+| `f2fc28da` (`counts.toml`) | 47 counts are recorded again, all but two of them higher | **Looser**. Three rose by more than the 3% allowed. An idle second writes 22% and 26% more bytes, which a pulse's new field explains. A query at a pinned follower allocates 3.7% more, which nobody has traced. The others moved by about 3% or less |
+| `120ea78c` (not marked) | In the story of a repaired namespace, the backup is kept from that name, and then has 120 s where it had 60 | The test was new. Stricter after a restart, but **looser** without one: the limit is doubled with no reason given, and no run has a backup that is not held. A run that is not held, with 60 s, would restore it |
+| `96daa073` (not marked) | The story of a purge and a copy is rewritten, in a commit about tokens | The test was new. Its setup is sharper, since neither a merge nor a purge of the branch can do the work. But it is **looser**: one seed for eight, about 50 minutes for 30, and no restart or check of the history at its end. Using `tell` and the old limit would restore it |
+| `a0724cb0`, `fc97beb8` (not marked) | The counting of a query is judged by the next one's `Retry-After` | The test was new, and wrong: it passed without the fix. Stricter now. But any reply without that header passes, even a 500, and so does a charge that is too small |
+| `a3accc40` (not marked) | A story of an open namespace ends before the daily visit | The test was new, and wrong, since that visit lists the namespace. The assertions are the same, over 34 s where it was 45 |
+| `e0e30572` (not marked) | The test of an array that is cut short moves to the recipe for Qdrant | The test was new. Slightly **looser**: it checks the message, and no longer that the import fails. Asserting the exit code would restore it |
+| `055785e9` (not marked) | The pages of a search by text must have eight different ids | As strict, since there are only eight. A new expected failure keeps what is left of the bug |
+| `8ad2bae7`, `d1ccc437`, `5c89da5e`, `6b05b59d` (not marked) | New tests mend their own requests, or gain cases | As strict, or stricter |
+| `cf38b814` (not marked) | Two stories name the baseline. Seeds turn on `format-8` and then `format-9` | As strict: the list of features is the same, and so is the draw for `format-8` |
+| `e21ce800`, `750808c4`, `66640428`, `5dfc3322` | The simulation gains brownouts, a following backup, hidden folders and a noisy model | Stricter. Each is off in the old ranges that `scripts/test` runs, and no rule is relaxed |
+| `6db6c09e`, `02e559f5`, `dc1ed6e7`, `c9345e5a`, `f6404195` | Planted patches follow their code. `load-ignores-writes` moves to the load's basis | As strict. No bug is dropped, and each does what it did. Whether the seeds still catch them was not checked |
+| `2f778e24`, `a3ea816f` | Four more planted bugs, with their seeds | Stricter. No old line of `planted.toml`, `caught.toml` or `staged.toml` changed |
+| `0ba79af3`, `b94c2d0e`, `7adbe11e`, `8c302fc3` and others | Tests give new fields, follow a signature, move or become visible | As strict. No assertion changes. `mirror.pml` and the checker of deletions change only in a comment |
+
+The other changes only add tests.
+
+The commit "Change a test: restore what six tests had stopped checking" then did what those verdicts ask, for the upgrade, the tokens' spellings, the imports, the repaired namespace, Qdrant and the rate.
+The story of a purge and a copy has its eight seeds and its limit again, but no check of the history, which cannot express its copy. The three tests of the notes' reader were not extended to the cursor.
