@@ -7,13 +7,13 @@ use freshet_model::{Error, Name};
 use freshet_storage::errors::missing;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::visits::Visitor;
 use crate::archive::Archive;
 use crate::catalog::Line;
 use crate::image::File;
 use crate::inventory::{self, Folder};
 use crate::layout;
 use crate::passes::CONCURRENT_OBJECTS;
+use crate::removal::Inherited;
 
 /// The files of some images, with their sizes. So only the first audit reads every image.
 pub(super) type Needs = BTreeMap<ObjectId, Vec<(File, u64)>>;
@@ -28,11 +28,10 @@ pub(super) struct Audited {
 
 /// Holds a catalog's `lines` against a listing of the archive. `known` is from the audit before.
 pub(super) async fn audit(
-    Visitor { lock, inherited, .. }: &Visitor<'_>,
+    (archive, inherited): (&Archive, &Inherited),
     lines: BTreeMap<Name, Line>,
     mut known: Needs,
 ) -> Result<Audited, Error> {
-    let archive = &lock.archive;
     let mut folders = inventory::list(&archive.bucket, lines.keys(), &inherited.doomed).await?;
     let check = |(name, Line { image, .. }): (Name, Line)| {
         let (folder, known) = (folders.remove(&name).unwrap_or_default(), known.remove(&image));

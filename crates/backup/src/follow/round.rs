@@ -113,7 +113,10 @@ impl<'a> Rounds<'a> {
                     self.begin_pruning();
                     if let Some((needs, _)) = self.audited.take_if(|it| it.1 <= host.now()) {
                         let lines = self.history.latest.namespaces.clone();
-                        self.audit = Some(audit(visitor, lines, needs).boxed());
+                        self.audit = Some(
+                            audit((&visitor.lock.archive, &visitor.inherited), lines, needs)
+                                .boxed(),
+                        );
                     }
                 }
             }
