@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::fixture::{Cluster, Folder};
+use crate::import_export::save;
 use crate::table::Table;
 use crate::tool::{tool, tool_with_input};
 
@@ -180,8 +181,10 @@ async fn an_import_keeps_a_fine_time_or_else_stops() {
     let files = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/files");
     let later = r#"{"id":1,"at":["2024-03-02T10:20:30.456000"]}
         {"id":2,"at":["2024-03-02","2024-03-02T10:20:30,0001"]}"#;
+    let folder = Folder::new();
+    let csv = save(&folder, "times.csv", "id,at\n1,2024-03-02T10:20:30.4567+01:00\n");
     for (line, input, row) in [
-        ("cut8 - --format csv", "id,at\n1,2024-03-02T10:20:30.4567+01:00\n", 1),
+        (&*format!("cut8 {csv}"), "", 1),
         (&format!("cut8 {files}/close.parquet --first-id 0"), "", 1),
         ("cut10 - --format ndjson", later, 2),
     ] {

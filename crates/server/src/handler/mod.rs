@@ -203,18 +203,25 @@ impl Owner {
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         self.admission.admit_held(work.share, work.attempt.waited, work.began)?;
         let ((query, options), parsed) = self.parse(work.request, api::parse_query).await?;
-        let mut restart = None;
+        let (mut restart, mut fits_pages) = (None, Fitted::concerns(&query));
         loop {
             let memory = self.reserve(work).beside(parsed.request_bytes());
             let (call, account) = work.begin_run(memory, restart.as_deref());
             account.note_arrival(work.attempt.waited, work.began);
             let _listed = self.running.list(work.request.id, &account);
             match account
-                .run(work.share, pin!(self.answer(work, call, &query, &options, &account)))
+                .run(
+                    work.share,
+                    pin!(self.answer(work, call, (&query, fits_pages), &options, &account)),
+                )
                 .await
             {
                 Err(Stop::TooLong) if !account.is_long => {}
-                ended => return ended.map_err(refusal)?,
+                ended => match ended.unwrap_or_else(|stop| Err(refusal(stop).into())) {
+                    // A later page may fit without the rows before it.
+                    Err(Failure::Error(Error::TooLarge(_))) if fits_pages => fits_pages = false,
+                    ended => return ended,
+                },
             }
             restart = Some(self.restart(work, &account));
         }
@@ -235,29 +242,22 @@ impl Owner {
         &self,
         work: &Work<'_>,
         call: &Call,
-        query: &QueryRequest,
+        (query, fits_pages): (&QueryRequest, bool),
         options: &api::ReplyOptions,
         account: &Arc<Account>,
     ) -> Result<Reply, Failure> {
         let mut fitted = None;
-        if Fitted::concerns(query) {
+        if fits_pages {
             let replicas = self.namespaces.replica_set(&call.name);
             let replicas = Vec::from_iter(replicas.iter().flat_map(|it| it.nodes()));
             let node = (&self.host, &self.cluster, &self.first_pages);
             fitted = apart(|| Fitted::new(node, call.name.as_str(), query, replicas)).await;
         }
-        let mut outcome = loop {
-            let searched = fitted.as_ref().map_or(query, |it| &it.request);
-            let outcome = if work.as_follower {
-                apart(|| self.namespaces.query_follower(call, searched)).await
-            } else {
-                self.namespaces.query(call, searched).await
-            };
-            match outcome {
-                // The page may fit without the rows before it.
-                Err(Failure::Error(Error::TooLarge(_))) if fitted.is_some() => fitted = None,
-                outcome => break outcome?,
-            }
+        let searched = fitted.as_ref().map_or(query, |it| &it.request);
+        let mut outcome = if work.as_follower {
+            apart(|| self.namespaces.query_follower(call, searched)).await?
+        } else {
+            self.namespaces.query(call, searched).await?
         };
         fitted.into_iter().for_each(|it| it.apply(&mut outcome));
         self.first_pages.note(call.name.as_str(), query, &outcome, work.began);
