@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::Workload;
 use crate::client::{Attempt, CALM_PATIENCE};
-use crate::reference::{Operation, Query};
+use crate::reference::{Batch, Operation, Query};
 use crate::wire::Call;
 use crate::world::ms;
 
@@ -22,6 +22,8 @@ const READ: Operation = Operation::Read(Query::All);
 const MAX_HELD_WRITES: usize = 4;
 /// It takes the writes beyond those, so that there is always work. Its history is not recorded.
 const OVERFLOW: &str = "overflow";
+/// More than a row counts for in the backlog, even with every kind of attribute.
+const LARGEST_ROW_BYTES: u64 = 512;
 
 impl Workload {
     /// Shows the checker what became of the writes that are in doubt, before more are added.
@@ -82,12 +84,20 @@ impl Workload {
             self.check_that_log_is_indexed(namespace).await;
             join_all(nodes.iter().map(|node| self.require_answer(*node, namespace, READ))).await;
             for node in &nodes {
-                self.require_answer(*node, namespace, self.upsert()).await;
+                self.require_answer(*node, namespace, self.upsert_among(nodes.len())).await;
             }
         };
         let checks = join_all(self.namespaces[self.plan().later_namespaces..].iter().map(check));
         tokio::join!(biased; checks, self.check_that_log_is_indexed(OVERFLOW));
         metrics::counter!("recoveries from long faults").increment(1);
+    }
+
+    /// One of so many `writes` that fit an empty backlog together. They may come faster than any fold.
+    fn upsert_among(&self, writes: usize) -> Operation {
+        let rows = self.plan().settings.backlog_limit_bytes / LARGEST_ROW_BYTES / writes as u64;
+        let mut upserts = self.ids();
+        upserts.truncate(rows.max(1) as usize);
+        Operation::Write(Batch { upserts, ..self.empty_batch() })
     }
 
     async fn check_that_log_is_indexed(&self, namespace: &str) {
